@@ -1,6 +1,6 @@
-# Replaying the sample through Kalman filters (open)
+# Replaying the sample through Kalman filters
 
-This design is not in the product. `experiments/local-replay/replay.patch` has it, with its tests, and the last section says what it lacks.
+A first version, called *the patch* below, lost on its tail and its cost. The sections from [A second round](#a-second-round) on describe the product.
 
 ## Problem
 
@@ -66,7 +66,7 @@ Each parameter follows the share of a snapshot's change that the fit left to the
 a smaller change. In the test of [local-moving-snapshot.md](local-moving-snapshot.md), the largest change of 5,000 logits at a restart is 0.04, and 0.05 and 0.11 on two more seeds.
 **With 30,000 rows it is still up to 0.66**, while a snapshot goes from nothing to the truth in 70 rounds: the blend then changes its parts. A fourth of the threshold gave 0.24, for twice the refits.
 
-## On seeds that were not tuned on
+## The patch on seeds that were not tuned on
 
 `python -m benchmarks.local_alternatives DIRECTORY family:{0..9}:12 uneven:0:32 card-testing:0:24 standard:0:24`, with 143 members. Here both designs
 are compared with the best of the snapshot, the *old* design alone and the plain learner. CPU times are from one run each, side by side on a loaded machine.
@@ -88,15 +88,64 @@ are compared with the best of the snapshot, the *old* design alone and the plain
 Of 800 irregular feeds from seed 7,700,000, one missed its limits, at 4.7 times the rate. The patch has 305 fewer lines of source. Seven expected failures pass: the restart
 of a small member, 150 reports at one terminal (three), two irregular feeds, and replayed reports without dates.
 
-## What it lacks
+## A second round
 
-- **The tail is no better.** The tuning set's worst member was 5% behind, so the constants overfit it. The worst new members have 14 to 64 rows per second, mostly with floods.
-  A refit before each score repairs one of them (family seed 6, member 2: 15.4% to -1.4%), and not another (seed 9, member 11: 11%). Limiting the live variances to 1 changed neither.
-  Try the fixed `SOURCE_SHARES` first, and a live filter that knows the sources of floods. The aim of 99% within 1% is far off.
-- **It costs 15% more CPU time.** The second blend, which only the status needs, is about a fifth of a fit.
-- **`test_learner_continues_from_the_data_directory` fails for the samples v3, v4 and v5.** In v3, "online" scores 0.637 against a limit of 0.63; its 338 rows have 0.615.
-  In v4, "chip" scores 0.0087 against 10% over the writer's 0.0076; its 1,254 rows have 0.008, and the generator 0.01. v5 can be regenerated. Constants that brought v4 within its limit
-  cost 0.17% with reports and left v3 outside, so they were not taken. Starting the second pass from the first one's weights changed nothing. The test is unchanged.
-- The main job, the whole test suite and `benchmarks.local_cards` have not run with it. After the last change of `SOURCE_SHARES`, only the tests of floods and campaigns ran again.
-  The README, the changelog and the figures in the docs describe the old design.
-- The floor for incomplete reports is unchanged, and so is [its limit](local-late-reports.md). Three irregular feeds stay 3 to 8 times off.
+The patch's tuning set had few small members, and its worst cases had under 40 frauds. The second set has family seeds 0 to 9, card-testing and standard seed 0, and 120 further
+members with 6 to 120 rows per second: 251 in all. Each cell has the mean excess over the best alternative, the members over 2% behind, and the worst.
+
+| Variant | Prompt labels | Reports after 20 s |
+| --- | --- | --- |
+| The old design | +0.16%, 24, 13.4% | +0.67%, 37, 12.4% |
+| The patch, with the rarer refits below | -0.14%, 30, 11.2% | +0.02%, 31, 13.4% |
+| A coordinate search over 49 constants, with a penalty on each member's excess over 0.5% | -0.30%, 21, 10.0% | -0.17%, 23, 10.2% |
+| With the constraints below: the product | -0.25%, 20, 10.2% | -0.09%, 20, 9.0% |
+
+The search lowered the merchants' variances, tied each field's shares together, and let a flood count as 12 frauds for other parameters instead of 3.
+Three tests refused parts of that. At 12, one flood beside a single ordinary fraud took an irregular feed's gain share from 0.85 to 0.04, so it is 6. Simultaneous floods
+share that term twice, and the slowest merchant filter keeps more variance, or a campaign at 150 terminals lowered the others' gain.
+
+The stored samples of formats 3 and 4 must score within 10% of their writers. That fixed the intercept's precision (30 to 4) and the small fields' variance, at a cost of about 0.02%.
+**Their margins are under 2%**, so they show compatibility for those rows only. On larger members, scores do change at the upgrade ([figures](../docs/local-model.md#after-an-upgrade)).
+The test had scored after a resend with new times, and so raced with two refits. Once those had run, the old design missed its limit too. It now scores first.
+
+Wrong guesses about the live filter, on 131 members with prompt labels and rare refits:
+
+| Change | Mean loss |
+| --- | --- |
+| Variances that return to those of the fit | +0.11% |
+| 1.6 times the large fields' variances | +0.28% |
+| A merchant's variance that grows with its squared weight | No change, and a lasting campaign scored half of its rate |
+
+## Cost
+
+A large member's live filter sees every row, and a refit only a sample. At 1,500 rows/s, a fresh fit for each score was 0.3% *worse* than the filter. So such a member needs few refits.
+
+| Change | Gain by itself |
+| --- | --- |
+| Intervals, and the snapshot's change that causes a refit, grow with the rows | With prompt labels, 0.58 of the time for members with over 200,000 rows, and no loss on the standard workload |
+| A new report waits 48 rounds instead of 24, and one more per earlier fraud instead of per three | 0.55 of the time with reports, at the same mean loss |
+| The blend samples controls in proportion to their scores | 14 to 6 ms of a refit of 48 ms |
+| One Newton step for a control that moves little, and forecasts that are summed in the kernel | 10.9 to 8.3 ms |
+| A merge skips the rates of statements while they cannot matter, and computes its hashes once | 8.8 to 4.6 ms |
+| The weights follow the snapshot only when they are read | 36 to 13 us per round |
+| Queued batches are added as one | None measurable: 69 to 65 us per round |
+| A file that outpaces the refits is fitted after each growth by a quarter | Under 20 refits for 100 batches |
+
+The status's second blend still takes 3 ms of each refit. Computing it on demand would hold 3 MB of forecasts, and run on the event loop.
+
+## Result
+
+Family seeds 30 to 37 with 12 members and uneven seed 30 with 24 were not tuned on. The 103 members were replayed as in `benchmarks.local_alternatives`, with holdouts of 8,000 rows.
+Both designs are compared with the best of the snapshot, the old design alone and the plain learner.
+
+| | Prompt labels: old | Product | Reports after 20 s: old | Product |
+| --- | --- | --- | --- | --- |
+| Mean excess | -0.01% | -0.16% | +0.42% | +0.14% |
+| Members over 1% behind | 7 | 6 | 21 | 17 |
+| Over 2% | 3 | 2 | 9 | 7 |
+| Worst | 5.2% | 3.7% | 9.0% | **9.9%** |
+
+The three worst with reports have 3 to 7 frauds and a snapshot that is two to four times too high, which the floor for incomplete reports follows. The aim of 99% within 1% is missed.
+
+For the main job, a learner without noise on the rows of 100 members stood in for the snapshot (seeds 70 and 71, 24 members, 3,000 rounds). The mean excess over it fell from 0.65% to 0.40%, and the
+worst from 1.1% to 0.7%. `benchmarks.local_long_history 1 2 3 4` gives 0.624, 0.640, 0.739 and 0.630.

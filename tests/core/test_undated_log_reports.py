@@ -10,12 +10,9 @@ from meshwell.privacy.id_memory import DAY_S
 from tests.core.network import create_batch
 
 ROW_COUNT, FRAUD_RATE = 20_000, 0.03
-UNKNOWN_DELAYS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a replayed report is dated at its arrival"
-)
 
 
-@pytest.mark.parametrize("has_report_times", [True, pytest.param(False, marks=UNKNOWN_DELAYS)])
+@pytest.mark.parametrize("has_report_times", [True, False])
 def test_replayed_history_scores_the_fraud_rate(network, monkeypatch, has_report_times):
     rng, indexes = np.random.default_rng(0), create_batch(0, ROW_COUNT).indexes
     times_s = network.now.wall_s - np.linspace(44, 0.01, ROW_COUNT) * DAY_S

@@ -56,8 +56,7 @@ def member(tmp_path, sample_directory):
     group.close()
 
 
-def start_and_check_rows(member, expected):
-    member.start()
+def check_rows(member, expected):
     wait_until(lambda: member.get_status()["state"] == "isolated")
     status = member.get_status()
     row_count = FILE_ROW_COUNT + sum(batch[2] for batch in BATCHES)
@@ -85,13 +84,17 @@ def compute_fraud_rate(channel):
 
 
 def test_learner_continues_from_the_data_directory(member, sample_directory, expected):
-    start_and_check_rows(member, expected)
+    member.start()
+    wait_until(lambda: member.call_api("is_ready"))
+    probabilities = member.call_api("score", PROBE_ROWS).probabilities
+    check_rows(member, expected)
     for producer_id, sequence, row_count, _, is_local_only in BATCHES:
         if sample_directory.name < "v4" or not is_local_only:  # which later digests cover
             receipt = member.call_api("put_batch", producer_id, sequence, generate_rows(row_count))
             assert receipt.is_duplicate
-    wait_until(lambda: member.call_api("is_ready"))
-    probabilities = member.call_api("score", PROBE_ROWS).probabilities
+    # `check_rows` resends an eighth of the rows with today's time, and refits follow at any moment.
+    later_probabilities = member.call_api("score", PROBE_ROWS).probabilities
+    assert later_probabilities == pytest.approx(probabilities, rel=0.15)
     if "local_probabilities" in expected:
         # Release 0.3.0 scored 0.029 for "chip": the 4 reports in the log tripled its score. Its
         # checkpoint, whose exact migration is tested in tests/local_model, was at the true rate.
@@ -141,7 +144,8 @@ def test_backup_restores_after_the_loss_of_the_data_directory(member, expected):
     anchor = audit_ledger(member.directory / "../backup/logs").anchor
     shutil.rmtree(member.config.data_directory)
     member.run("restore", "../backup", "--epsilon", 4)
-    status = start_and_check_rows(member, expected)
+    member.start()
+    status = check_rows(member, expected)
     assert status["is_rollback_unresolved"]
     assert expected["audit"]["epsilon_spent"] <= status["epsilon_spent"] <= status["epsilon_cap"]
     result = audit_ledger(member.config.data_directory, anchor)

@@ -2,72 +2,123 @@
 
 import numpy as np
 import pytest
-from scipy.optimize import minimize
 from scipy.special import expit
 
 from meshwell.features import EncodedBatch
 from meshwell.local_model import LocalModel
+from meshwell.local_model.replay import FILTER_CONSTANTS, TERMS
 from meshwell.native import _local_model
 from tests.local_model.support import PARAMETER_COUNT, SIZES, create_prior
 
 BOUNDS = np.array([0, 1, 6, 30])
+FIELDS = np.arange(3).repeat(np.diff(BOUNDS))
 
 
 def create_columns(rng, row_count):
     return np.uint16(rng.integers(BOUNDS[:-1, None], BOUNDS[1:, None], (3, row_count)))
 
 
+def run_twin_pass(indexes, sources, terms, shares, groups, ends, priors, drop_test):
+    """Return the means and variances at the last row's time, the forecasts and the drop count."""
+    growth, max_growth, source_variance, max_step, *_ = FILTER_CONSTANTS
+    fields, (field, log_ratio, slope, threshold, drop_variance) = FIELDS, drop_test
+    limits = priors[fields, 0] + source_variance * (1 - shares[:, None])
+    means, variances, times = 0 * limits, limits.copy(), np.full(30, terms["time"][0])
+    forecasts, evidence, drop_count = np.zeros((2, len(ends), 8)), np.zeros(30), 0
+
+    def advance_estimates(row, time):
+        exponents = priors[fields[row], 1] * (time - times[row, None])
+        kept = 1 / (1 + exponents + exponents**2 / 2 + exponents**3 / 5)
+        tails = groups[fields[row], None] * (growth * means[row] ** 2).clip(max=max_growth)
+        prior = limits[row] + kept * tails
+        precisions, is_fourth = kept / variances[row] + (1 - kept) / prior, np.arange(8) % 4 == 3
+        return (
+            kept * means[row] / np.where(is_fourth, 1, variances[row] * precisions),
+            np.where(is_fourth, kept * variances[row] + (1 - kept) * prior, 1 / precisions),
+        )
+
+    for number, (row, source, item) in enumerate(zip(indexes, sources, terms, strict=True)):
+        for query in np.flatnonzero(ends == number):
+            queried, time = indexes[query - len(ends)], terms["time"][query - len(ends)]
+            term = advance_estimates(queried, time)[0][2]
+            forecasts[:, query] = means[queried[:2]].sum(0) + term, term
+        due = row[(groups > 0) | (item["time"] - times[row] > 0.05)]
+        (means[due], variances[due]), times[due] = (
+            advance_estimates(due, item["time"]),
+            item["time"],
+        )
+        gains = variances[row] * np.where(row == source, 1, shares[source])[:, None]
+        logits, change, merchant = item["offsets"].repeat(4) + means[row].sum(0), 0, row[field]
+        for limit in (max_step / 2, max_step):
+            inverse_odds = np.exp(-logits - change)
+            probability = expit(
+                np.log(item["odds_ratio"] / (inverse_odds + item["unreported_share"]))
+            )
+            factor = item["weight"] * inverse_odds / (inverse_odds + item["unreported_share"])
+            if limit < max_step:
+                step = (
+                    item["weight"] * item["label"] * log_ratio + slope * (factor * probability)[0]
+                )
+                evidence[merchant] = max(0, evidence[merchant] + step)
+            curvature = factor * probability * (1 - probability)
+            gradient = factor * (item["label"] - probability) + curvature * change
+            change = (gradient / (curvature + 1 / gains.sum(0))).clip(-limit, limit)
+            if not item["label"] and change[2] + change[6] > -0.2:
+                break
+        if evidence[merchant] > threshold:
+            means[merchant] = means[merchant].clip(max=means[merchant, ::4].repeat(4) + log_ratio)
+            variances[merchant] = variances[merchant].clip(drop_variance)
+            evidence[merchant], drop_count = 0, drop_count + 1
+            continue
+        means[row] += gains * change / gains.sum(0)
+        variances[row] *= 1 - gains * curvature / (1 + curvature * gains.sum(0))
+    return *advance_estimates(np.arange(30), terms["time"][-1]), forecasts, drop_count
+
+
 @pytest.mark.parametrize("seed", range(3))
-def test_regressions_reach_the_optimum_of_a_general_solver(seed):
-    rng = np.random.default_rng(seed)
-    columns, labels = create_columns(rng, 400), np.float32(rng.random(400) < 0.2)
-    row_weights, offsets = np.float32(rng.random((400, 4))), rng.normal(-1, 1, (400, 4))
-    odds, weights = np.float32(np.exp(offsets)), np.zeros((30, 4), np.float32)
-    variances = np.full((3, 4), 0.5, np.float32)
-    _local_model.fit_regressions(
-        columns, BOUNDS, labels, row_weights, odds, weights, variances, (0.5, 0.5), 300
+def test_replay_matches_its_twin(seed):
+    rng, terms = np.random.default_rng(seed), np.zeros(400, TERMS)
+    indexes, groups = create_columns(rng, 400).T.copy(), np.array([0, 0, 1])
+    terms["label"], terms["time"] = rng.random(400) < 0.2, np.linspace(-3, 0, 400)
+    terms["weight"], terms["odds_ratio"] = rng.uniform(0.5, 2, (2, 400))
+    terms["unreported_share"], terms["offsets"] = rng.random(400), rng.normal(-1, 1, (400, 2))
+    shares, ends = np.float32(np.where(np.arange(30) > 27, 0.2, 1)), np.arange(250, 350)
+    priors, drop_test = np.float32(rng.uniform(0.1, 2, (3, 2, 8))), (2, -2, 0.875, 1.5, 1)
+    inputs, twin_priors = (indexes, indexes[:, -1].copy(), terms, shares), np.float64(priors)
+    means, variances, _, _ = run_twin_pass(*inputs, groups, ends, twin_priors, drop_test)
+    learned = (1 - variances / twin_priors[FIELDS, 0]).clip(0)
+    score, information = (
+        np.add.reduceat(shares[:, None] * item, BOUNDS[:-1])
+        for item in (means**2 / twin_priors[FIELDS, 0] - learned, learned**2)
     )
-    sums = np.zeros((400, 4), np.float32)
-    _local_model.sum_weights(columns, weights, sums)
-    np.testing.assert_allclose(sums, weights[columns].sum(0), atol=1e-6)
-    np.testing.assert_allclose(np.log(odds), offsets + sums, atol=2e-3)
-
-    def compute_loss(values, lane):
-        logits = offsets[:, lane] + values[columns].sum(0)
-        errors = np.tile(row_weights[:, lane] * (expit(logits) - labels), 3)
-        loss = row_weights[:, lane] @ (np.logaddexp(0, logits) - labels * logits) + values @ values
-        return loss, np.bincount(columns.ravel(), errors, 30) + 2 * values
-
-    for lane in range(4):
-        expected = minimize(compute_loss, np.zeros(30), lane, jac=True).x
-        np.testing.assert_allclose(weights[:, lane], expected, atol=3e-3)
+    factors = (1 + score / (information + FILTER_CONSTANTS[-1])).clip(FILTER_CONSTANTS[-2])
+    twin_priors[1:, 0] = (factors * twin_priors[:, 0])[1:].clip(max=8)
+    *expected, expected_forecasts, drop_count = run_twin_pass(
+        *inputs, groups, ends, twin_priors, drop_test
+    )
+    estimates, forecasts = np.empty((30, 2, 8), np.float32), np.zeros((2, 100, 8), np.float32)
+    settings = BOUNDS, groups, ends, FILTER_CONSTANTS, drop_test
+    _local_model.replay_rows(*inputs, *settings, priors, estimates, forecasts)
+    assert drop_count > 0
+    np.testing.assert_allclose(priors, twin_priors, rtol=0.01)
+    np.testing.assert_allclose(estimates, np.stack(expected, 1), rtol=0.01, atol=0.01)
+    np.testing.assert_allclose(forecasts, expected_forecasts, atol=0.01)
 
 
-def test_ratios_use_only_the_rows_before_each_query():
-    rng = np.random.default_rng(0)
-    added, queried = create_columns(rng, 200), create_columns(rng, 50)
-    terms, priors, smoothing = (rng.random(s, np.float32) for s in ((200, 4), (2, 50), (2, 30)))
-    ends = np.sort(rng.integers(0, 201, 50))
-    sums, ratios = np.zeros((30, 4), np.float32), np.zeros((3, 2, 50), np.float32)
-    _local_model.replay_ratios(added, terms, queried, ends, priors, smoothing, sums, ratios)
-    for (field, query), index in np.ndenumerate(queried):
-        known = terms[: ends[query]]
-        own = known[added[field, : ends[query]] == index].sum(0)
-        expected = smoothing[:, index] @ [own[2:], known[:, 2:].sum(0)]
-        expected = (own[:2] + priors[:, query]) / (expected + priors[:, query])
-        np.testing.assert_allclose(ratios[field, :, query], expected, 1e-4)
-    np.testing.assert_allclose(sums[0], terms.sum(0), 1e-4)
-
-
+@pytest.mark.parametrize("initial_balance", [np.inf, 0])
 @pytest.mark.parametrize("min_error", [0, 0.3])
-def test_filter_matches_its_twin(min_error):
+def test_filter_matches_its_twin(min_error, initial_balance):
     rng = np.random.default_rng(0)
     indexes, codes = create_columns(rng, 200).T.copy(), rng.integers(5, size=200, dtype=np.uint8)
     snapshot, weights, variances = rng.random((3, 30), np.float32)
     weights[0], evidence, drop_count = -3, np.zeros(30), 0
     means, twin_variances, skipped_error = np.float64(weights), np.float64(variances), 0
-    for row, label in zip(indexes[codes < 2], codes[codes < 2], strict=True):
-        probability = expit((0.6 * snapshot + means)[row].sum())
+    is_used, balance = codes < (2 if initial_balance else 4), initial_balance
+    for row, label in zip(indexes[is_used], codes[is_used] % 2, strict=True):
+        if label == 0 and balance <= 0:
+            continue
+        probability = expit((snapshot + means)[row].sum())
+        balance += label - probability
         merchant, row_count = row[-1], 1
         evidence[merchant] = max(0, evidence[merchant] + 0.75 * probability + label * np.log(0.25))
         if evidence[merchant] > 0.5:
@@ -81,10 +132,10 @@ def test_filter_matches_its_twin(min_error):
         gains = twin_variances[row] / (1 + curvature * twin_variances[row].sum())
         means[row] += gains * row_count * (label - probability)
         twin_variances[row] *= 1 - gains * curvature
-    arguments = indexes, codes, snapshot, 0.6, weights, variances, min_error, 0
-    arguments += np.zeros(30, np.float32), (indexes.shape[1] - 1, 0.25, 0.5, 1)
+    arguments = indexes, codes, snapshot, weights, variances, min_error, (0, initial_balance)
+    arguments += np.zeros(30, np.float32), (indexes.shape[1] - 1, np.log(0.25), 0.75, 0.5, 1)
     assert drop_count > 0
-    assert _local_model.filter_rows(*arguments) == pytest.approx(skipped_error, abs=1e-4)
+    assert _local_model.filter_rows(*arguments) == pytest.approx((skipped_error, balance), abs=1e-4)
     np.testing.assert_allclose([weights, variances], [means, twin_variances], atol=1e-4)
 
 
@@ -95,15 +146,3 @@ def test_index_outside_the_model_is_refused(code):
     with pytest.raises(ValueError, match="indexes"):
         model.learn_rows(EncodedBatch(np.uint16(indexes), np.uint8([code] * 100)))
     assert model.encode_state() == state
-
-
-def test_decay_sums_equals_numpy():
-    rng, sizes = np.random.default_rng(5), np.array([1, 7, 130, 33], np.uint32)
-    sums = rng.uniform(0.2, 50, (2, sizes.sum())).astype(np.float32)
-    coefficients = np.array([[0, 0.3, -0.1, 0.2], [0, 0.1, 0.4, 0.2]], np.float32)
-    weights, factors = np.ones(sizes.sum(), np.float32), np.array([[0.5], [0.9]])
-    expected_sums = factors * sums + (1 - factors) * 0.2
-    changes = (coefficients.repeat(sizes, 1) * np.log(expected_sums / sums)).sum(0)
-    _local_model.decay_sums(sums, weights, coefficients, sizes.tobytes(), (0.5, 0.9), 0.2)
-    np.testing.assert_allclose(weights, 1 + changes, atol=1e-6)
-    np.testing.assert_allclose(sums[:, 1:], expected_sums[:, 1:], rtol=1e-6)

@@ -440,9 +440,6 @@ def test_reports_under_other_ids_count_above_three_times_the_declared_rate_after
     assert member.measure_quality().level > 6 / 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no run without joins has most reports"
-)
 def test_third_of_the_reports_with_matching_ids_keeps_the_others_after_an_upgrade():
     rows, reports = create_quarter()
     reports.id_hashes[reports.event_times.argsort()[:-120]] += np.uint64(1)

@@ -245,7 +245,6 @@ def test_snapshot_that_learns_what_the_rows_show_is_not_counted_twice(snapshot):
     assert member.measure_quality().gain_share > expected.gain_share - 0.03
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/local-moving-snapshot.md")
 def test_small_member_scores_as_after_a_restart_while_the_snapshot_moves():
     member = Member().send_rows(create_history(3_000))
     for share in np.linspace(0.1, 1, 10, dtype=np.float32):

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.local_model.member import TRUTH, Member, create_history
-from tests.local_model.support import START_S, TERMINAL
+from tests.local_model.member import TRUTH, Member, create_history, remove_labels
+from tests.local_model.support import START_S, TERMINAL, create_reports
 
 ROW_COUNT, CAMPAIGN_TERM = 200_000, 3.5
 
@@ -53,3 +53,14 @@ def test_labels_that_are_missing_at_all_merchants_are_no_end_of_a_campaign():
     rows = create_campaign(0, 0)
     rows.labels[-6_000:] = 0
     assert measure_level(Member().send_rows(rows), rows, CAMPAIGN_TERM) > 0.6
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("later_row_count", [0, 10_000], ids=["lasting", "ended"])
+def test_scores_follow_a_campaign_with_late_reports(later_row_count, seed):
+    rows = create_campaign(seed, later_row_count)
+    delays = np.random.default_rng(seed).exponential(2_000, rows.labels.sum())
+    reports, end_s = create_reports(rows, delays), START_S + ROW_COUNT
+    batches = remove_labels(rows), reports.select_rows(reports.event_times < end_s)
+    member = Member().send_rows(*batches, arrival_s=end_s)
+    assert 0.7 < measure_level(member, rows, CAMPAIGN_TERM * (later_row_count == 0)) < 1.5

@@ -16,7 +16,7 @@ def list_refit_rounds(row_counts, squared_change=0.0, seed=0, is_filtered=False)
         if index % 8 == 0:
             schedule.advance_rounds(8, squared_change)
         if schedule.is_due:
-            schedule.start_refit(total, squared_change)
+            schedule.start_refit(total)
             rounds.append(index)
     return rounds
 
@@ -36,6 +36,25 @@ def test_live_feed_has_a_bounded_number_of_refits_at_its_own_phase(pattern, max_
 def test_every_batch_of_a_file_and_the_end_of_a_feed_are_fitted():
     assert list_refit_rounds([5_000] * 20) == list(range(20))
     assert 400 <= list_refit_rounds([300] * 400 + [0] * 400)[-1] <= 416
+
+
+def test_file_that_outpaces_the_refits_is_fitted_as_it_grows_and_in_the_next_cycle():
+    schedule, fitted_counts = RefitSchedule(), []
+    for row_count in range(5_000, 500_001, 5_000):
+        schedule.add_batch(5_000, 15, is_refitting=True)
+        if schedule.is_due:
+            schedule.start_refit(row_count)
+            fitted_counts.append(row_count)
+    assert len(fitted_counts) < 20 and 400_000 <= fitted_counts[-1] < 500_000
+    schedule.advance_rounds(7, 0.0)
+    assert schedule.is_due
+
+
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_large_model_is_refitted_every_few_minutes(is_idle):
+    row_counts = [500_000] + [300 * (not is_idle)] * 9_000
+    gaps = np.diff(list_refit_rounds(row_counts, 0.01, is_filtered=True))
+    assert 300 <= gaps.min() <= gaps.max() <= 1_810
 
 
 def test_idle_model_is_refitted_only_if_the_snapshot_moves():

@@ -16,6 +16,20 @@ def draw_indexes(rng, row_count):
     return rng.integers(OFFSETS[:-1], OFFSETS[1:], (row_count, len(SIZES)), np.uint16)
 
 
+@pytest.mark.parametrize("early_rate", [0.003, 0.03, 0.1, 0.3])
+def test_shortcut_for_few_statements_changes_no_sample(monkeypatch, early_rate):
+    rng, numbers = np.random.default_rng(0), np.arange(150_000)
+    labels = np.uint8(rng.random(len(numbers)) < np.where(numbers < 8_000, early_rate, 0.002))
+    indexes, states = draw_indexes(rng, len(numbers)), []
+    for _ in range(2):
+        model = LocalModel(prior := np.zeros(sum(SIZES), np.float32), SIZES, FRAUD_RATE)
+        model.learn_rows(EncodedBatch(indexes, labels, np.uint64(numbers + 1), START_S + numbers))
+        model.refit_model(prior)
+        states.append(model.encode_state())
+        monkeypatch.setattr("meshwell.local_model.sample._are_statements_few", lambda *_: False)
+    assert states[0] == states[1]
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_sampling_error_of_the_controls_is_not_learned(seed):
     rng = np.random.default_rng(seed)

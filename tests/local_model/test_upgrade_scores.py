@@ -21,12 +21,10 @@ from tests.local_model.member import (
 )
 from tests.local_model.support import START_S, TERMINAL, change_code, create_prior, create_reports
 
-FLOOD_MARK, PARTIAL_RESEND_MARK = (
-    pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    for reason in (
-        "150 reports at one terminal cost 0.13 gain share, also without an upgrade",
-        "a resend of the transactions without their earlier reports loses gain share",
-    )
+PARTIAL_RESEND_MARK = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a resend of the transactions without their earlier reports loses gain share",
 )
 
 
@@ -83,12 +81,12 @@ def test_labels_for_some_rows_count_as_without_an_upgrade_after_a_resend(names):
         ("0.3.0", "untimed-transactions", "untimed-reports untimed-transactions"),
         ("0.3.0", "transactions older-reports", "newer-reports transactions older-reports"),
         ("0.3.0", "transactions even-reports", "odd-reports transactions even-reports"),
-        *(
-            pytest.param("0.3.0", *names, marks=PARTIAL_RESEND_MARK)
-            for names in [
-                ("transactions older-reports", "newer-reports transactions"),
-                ("transactions even-reports", "odd-reports transactions"),
-            ]
+        ("0.3.0", "transactions older-reports", "newer-reports transactions"),
+        pytest.param(
+            "0.3.0",
+            "transactions even-reports",
+            "odd-reports transactions",
+            marks=PARTIAL_RESEND_MARK,
         ),
         ("0.3.0", "transactions reports", "transactions reports"),
         ("0.3.0", "reports false-reports", "retractions transactions reports"),
@@ -154,13 +152,8 @@ def test_reports_of_earlier_rows_wait_and_then_count_as_without_the_upgrade(rele
     check_quality(member.measure_quality(), expected, 0.01)
 
 
-@pytest.mark.parametrize(
-    ("release", "is_new"),
-    [
-        *((release, True) for release in ("0.2.0", "0.3.0", "0.4.0")),
-        *(pytest.param(item, False, marks=FLOOD_MARK) for item in ("0.2.0", "0.3.0", "0.4.0")),
-    ],
-)
+@pytest.mark.parametrize("is_new", [True, False])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
 def test_frauds_raise_a_terminal_after_the_upgrade(release, is_new):
     member, rows = upgrade_member(release, "labelled"), create_history(5_000, NOW_S, seed=3)
     expected = member.measure_quality()

@@ -140,7 +140,7 @@ def _count_resent_frauds(earlier_rows: Rows) -> float:
 def is_refuted(weights: Float32Array, fitted: Float32Array, rows: TrainingSet) -> bool:
     """Return whether inherited `weights` score far too high, as release 0.3.0's could."""
     level, fitted_level = (
-        rows.weights @ compute_probabilities(item[rows.columns].sum(0, float))
+        rows.weights @ compute_probabilities(rows.compute_logits(item))
         for item in (weights, fitted)
     )
     return bool(rows.evidence.sum() >= MIN_REFUTING_COUNT and level > REFUTED_FACTOR * fitted_level)
