@@ -2,8 +2,6 @@
 
 from typing import NamedTuple
 
-import numpy as np
-
 from meshwell.arrays import Float32Array
 from meshwell.core.logged_state import LoggedState
 from meshwell.core.records import SnapshotRecord
@@ -30,7 +28,7 @@ class SnapshotPublisher:
             return
         if update_count != self._update_count:
             self._update_count = update_count
-            if len(indexes := np.flatnonzero(parameters != self._state.snapshot)):
+            if len(indexes := (parameters != self._state.snapshot).nonzero()[0]):
                 values = parameters[indexes].astype("<f4").tobytes()
                 record = SnapshotRecord(indexes.astype("<u2").tobytes(), values, summary)
                 self.pending = round_number, record

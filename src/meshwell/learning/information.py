@@ -40,9 +40,10 @@ def compute_gain(windows: CycleWindows, sums: AllianceSums) -> float:
 def is_ahead(first: Float64Array, second: Float64Array) -> bool:
     """Return whether `first` is clearly more, at the longest half-life with a clear difference."""
     for first_value, second_value in zip(first.tolist(), second.tolist(), strict=True):
-        low, high = sorted((first_value, second_value))
-        if high > CLEAR_RATIO * low + CLEAR_MARGIN:
-            return bool(first_value > second_value)
+        if first_value > CLEAR_RATIO * second_value + CLEAR_MARGIN:
+            return True
+        if second_value > CLEAR_RATIO * first_value + CLEAR_MARGIN:
+            break
     return False
 
 
