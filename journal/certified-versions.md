@@ -24,17 +24,18 @@ A redesign must keep the old promises and win on fresh seeds. Certified versions
 | Their kB per round | 12.8; 13.0; 13.1 | 11.0; 11.4; 11.6 |
 | Their final disagreement | 0.038; 0.029; 0.024 | 0.007; 0.009; 0.013 |
 | Their peak disagreement | 0.32; 0.23; 0.10 | 0.07; 0.25; 0.08 |
-| Failed random fault seeds: 100 from 42000000, and 105 from 42100000 with `--attacker` | 0 | **2** |
+| Failed random fault seeds: 100 from 42000000, 60 from 42200000, and 105 from 42100000 with `--attacker` | 0 | **3** |
 | 24 simulated members, 600 rounds, seeds 4201; 4202 | 0.770; 0.715 | 0.774; **0.663** |
 | With links of 400 ms | 0.42; 0.36 | 0.72; 0.65 |
 | With three `false-lead` attackers | 0.756; 0.698 | **0.732; 0.691** |
 | Their peak disagreement | 0.29; 0.28 | 0; 0 |
 
-The hosts had disk stalls of up to 58 s, after which the merge broke P5 on seed 70 with a disagreement of 0.161.
+The hosts had disk stalls of up to 58 s, and the merge broke P5 on seed 70 with a disagreement of 0.161 in round 3,000. Three members, all on one host, were far above the others, whose 99th percentile was 0.055.
+That fits a stalled disk, which delays a snapshot in both designs, but the members' logs were not kept.
 
 - **A certificate takes time.** The snapshot is about 15 rounds older, which costs 0.007 where 0.005 is allowed. Shorter epochs cost more signatures.
 - **Signatures take 0.2 ms per round,** however fast the rest becomes. libsodium verified one in 104 us, and OpenSSL in 203.
-- **A total order discards one side.** Seed 42200047, of 60 more, has flapping halves that each had a quorum in turn. Two snapshots went back by 0.12 when the higher version arrived. The merge passes that seed.
+- **A total order discards one side.** Seed 42200047 has flapping halves that each had a quorum in turn. Two snapshots went back by 0.12 when the higher version arrived.
   Fetching at once while the own version is old passes it too, but only narrows the window.
 
 Of the two other seeds, 42000039 is fixed below. In 42000060 all disks went back, and by the trace nobody held the lost version, so the checker seems to be wrong.

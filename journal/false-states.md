@@ -31,6 +31,13 @@ of 0.27, and one then claims three times its information. The table has the lowe
   strong fields, and nobody would then adopt from the survivor.
 - **A timeout** of 24 cycles keeps a true, sudden change from splitting the alliance.
 
+## Two liars
+
+The checks lapsed as soon as two neighbors led a learner that had missed cycles. After an outage of six members, two of them could so negate everyone's weights.
+A leading minority must now also be plausible against the state from before the recovery, so that several plausible steps do not add up. An honest pair
+that has trained alone must still pass, so the limits on the rate and the spread grow by `sqrt(1 + cycles / 8)` with the separation, and that on the slope by `sqrt(1 + cycles / time scale)`.
+The 8 was not tuned. After a separation of hours, only the limit on impossible states remains, as before. The bound comes from [certified versions](certified-versions.md).
+
 ## Wrong guess: test the adopted state with the next sums
 
 `experiments/false-states/adoption_trial.patch` (for afa9dde) keeps the previous state, accumulates the likelihood

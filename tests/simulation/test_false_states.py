@@ -45,12 +45,14 @@ LIARS = {
 }
 
 
-def trace_gain_shares(monkeypatch, attack_name, faults, round_count=400):
+def trace_gain_shares(monkeypatch, attack_name, faults, round_count=400, liar_count=1):
     """Return the gain shares that each honest member served."""
     traces = []
     monkeypatch.setattr(runner, "check_retention", lambda *values: traces.extend(values[2]) or [])
     monkeypatch.setitem(ATTACKERS, attack_name, partial(LIARS[attack_name], 3.0))
-    attack = Attack(members=[0], start_round=faults[0].start_round + 1, name=attack_name)
+    attack = Attack(
+        members=range(liar_count), start_round=faults[0].start_round + 1, name=attack_name
+    )
     settings = SimulationSettings(
         6, seed=5, workload_name="small-dense", round_count=round_count, max_recovery_rounds=100
     )
@@ -58,7 +60,7 @@ def trace_gain_shares(monkeypatch, attack_name, faults, round_count=400):
     assert len(traces) == 6
     return [
         np.array([item.gain_share for item in trace if isinstance(item, ModelSample)])
-        for trace in traces[1:]
+        for trace in traces[liar_count:]
     ]
 
 
@@ -73,6 +75,14 @@ def trace_gain_shares(monkeypatch, attack_name, faults, round_count=400):
 )
 def test_no_honest_member_adopts_an_implausible_state(monkeypatch, attack_name, situation):
     for trace in trace_gain_shares(monkeypatch, attack_name, SITUATIONS[situation]):
+        assert (np.maximum.accumulate(trace) - trace).max() < 0.1
+        assert trace[-1] > 0.25
+
+
+@pytest.mark.parametrize("situation", ["all return", "most return"])
+@pytest.mark.parametrize("attack_name", ["inverted", "erased"])
+def test_two_liars_cannot_undo_the_model_after_an_outage(monkeypatch, attack_name, situation):
+    for trace in trace_gain_shares(monkeypatch, attack_name, SITUATIONS[situation], liar_count=2):
         assert (np.maximum.accumulate(trace) - trace).max() < 0.1
         assert trace[-1] > 0.25
 
