@@ -8,12 +8,28 @@ step of all clocks at once still is, because no schedule has that time yet.
 **Two lying neighbors could claim the absent members in a tally,** which was known from the design. Members that a learner has itself failed
 to reach no longer count toward a rival time. In a small roster it dials nearly all members, so that settles it.
 
-In a large roster with most members absent it does not, and this remains open. A learner hears the same frames whether the two
+In a large roster with most members absent it does not. A learner hears the same frames whether the two
 neighbors lie, or truly relay the votes of a majority against a cluster of wrong clocks around it. Only signed votes, which need a new
-protocol, or dialing every claimed member would tell the two apart. Neither was built.
+protocol, or dialing every claimed member would tell the two apart.
 
 One attempt failed (`experiments/small-ballots`): to ignore a tally with two members that the learner has failed to reach. With 20 of 60
 members running, liars that claimed all members then moved no schedule. But the rings are public, and liars that omitted one learner's
 failed dials moved it and one other. One liar could also void a true tally by adding absent members.
 
-`tests/gossip/test_small_ballots.py` has five cases that failed before, and the open one as an expected failure.
+## Signed votes
+
+During a ballot, up to 64 members, drawn by hash, sign their time once per 20 rounds, and each learner
+relays that once: 82 bytes and one verification per voter. A tally wins only if its signed votes outnumber the schedule's. With 20 of 60, or 60 of 200, members running, two liars no longer move a schedule.
+
+A proved majority also ends the wait of two ballot epochs for a forward move. A schedule that is an hour behind is corrected within 10 rounds of the first link, instead of 46.
+
+| Choice | Why |
+| --- | --- |
+| The bitmaps stay | A sample of 64 calls 45% against 55% wrongly one time in five. Beyond 64 members, it only has to show half of the schedule's votes, or two thirds of all for a quick move. |
+| A vote has a serial number | No time is agreed, so none can date a vote. A learner refuses a number below the voter's last. [Certified versions](certified-versions.md), for which this was built, had an agreed height instead. |
+| No quick move backward | It was built first. One liar's replayed votes then proved a majority before the voters' new ones had arrived. |
+| A vote may be two epochs late | With certified versions and a window of 15 rounds, 100 members on links of 1 s took 280 rounds to one schedule, against 160. |
+| Fixed voters | Any member can falsify the reachable set, and a changing draw would depend on the disputed time. |
+
+**Open.** Liars can open a ballot, keep the votes, and replay them once most voters have left. That moves back a process that has not seen those votes: a new one, or one that their ballot did not reach.
+It cannot tell them from a majority's whose clocks went back. A challenge in each vote would need a flood per learner.

@@ -20,7 +20,7 @@ from meshwell.config.application import check_proposal, install_alliance
 from meshwell.config.building import build_next_version
 from meshwell.config.card_signing import load_card, sign_card, verify_alliance
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation, update_card
-from meshwell.config.keys import load_private_key
+from meshwell.config.key_loading import load_private_key
 from meshwell.operations import create_backup
 from tests.cli.members import run_meshwell
 from tests.config.support import create_alliance, create_card, distribute_alliance, get_config_path

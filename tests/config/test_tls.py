@@ -11,12 +11,12 @@ from meshwell.config import PROBE_PROTOCOL, ConfigError, ConfigWatcher, PeerIden
 from meshwell.config.application import install_alliance
 from meshwell.config.building import build_next_version
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation
+from meshwell.config.key_loading import load_private_key
 from meshwell.config.keys import (
     NOT_VALID_AFTER,
     NOT_VALID_BEFORE,
     _create_builder,
     create_certificate,
-    load_private_key,
     parse_certificate,
 )
 from meshwell.config.member_edits import update_member_file

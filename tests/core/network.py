@@ -13,6 +13,7 @@ from meshwell.gossip import decode_frame
 from meshwell.learning import ScheduleSettings
 from meshwell.privacy import calibrate_noise_multiplier
 from meshwell.storage import LocalFileSystem, StorageError
+from meshwell_testbed.member_keys import derive_certificates, derive_private_key
 from meshwell_testbed.simulation import SimulationSettings
 from meshwell_testbed.simulation.network import NetworkInterface
 
@@ -71,6 +72,7 @@ class Network:
                     id=f"member-{slot}",
                     address=f"127.0.0.1:{slot + 1}",
                     declared_rate=100.0,
+                    certificates=derive_certificates(f"member-{slot}"),
                     noise_multiplier=calibrate_noise_multiplier(4, 1e-9),
                 )
                 for slot in range(member_count)
@@ -99,6 +101,7 @@ class Network:
         self, slot, epsilon_cap=4.0, noise_multiplier=None, delay_s=DELAY_S, **fields
     ):
         fields["share_delay_s"] = ShareDelays(delay_s, delay_s, delay_s)
+        fields["private_key"] = derive_private_key(f"member-{slot}")
         return LearnerSettings(f"member-{slot}", epsilon_cap, 1e-9, noise_multiplier, **fields)
 
     def create_rows(self, ids, offsets_s=0.0, label=0):

@@ -14,6 +14,7 @@ from meshwell.gossip import (
     encode_release,
 )
 from meshwell.learning.link_mutes import LinkMutes
+from meshwell_testbed.member_keys import derive_certificates, derive_private_key
 
 ROUND_INTERVAL_S = 0.2
 GENESIS_TIME_S = 1.8e9
@@ -58,7 +59,12 @@ class Mesh:
             schedule=SimpleNamespace(round_interval_s=ROUND_INTERVAL_S),
             members=[
                 SimpleNamespace(
-                    slot=slot, id=f"member-{slot}", address="a", declared_rate=1, noise_multiplier=1
+                    slot=slot,
+                    id=f"member-{slot}",
+                    address="a",
+                    declared_rate=1,
+                    noise_multiplier=1,
+                    certificates=derive_certificates(str(slot)),
                 )
                 for slot in slots
             ],
@@ -69,18 +75,19 @@ class Mesh:
         self.separated_slots = set()  # one side of a partition
         self._alliance = alliance
         self.models = {slot: RecordingModel() for slot in slots}
-        self.peers = {
-            slot: Peers(slot, self.models[slot], alliance, self.read_clock(slot)) for slot in slots
-        }
-        for peers in self.peers.values():
-            peers.set_roster(alliance, (), 1.0)
+        self.peers = {slot: self._create_peers(slot) for slot in slots}
         self._rng, self._get_delay_s = random.Random(seed), get_delay_s
         self._deadlines = [(0.0, slot) for slot in slots]
         self._inboxes = {slot: [] for slot in slots}  # of arrival time, sender, link and frame
 
+    def _create_peers(self, slot):
+        peers = Peers(slot, self.models[slot], self._alliance, self.read_clock(slot))
+        peers.set_roster(self._alliance, (), 1.0)
+        peers.set_keys(self._alliance, derive_private_key(str(slot)))
+        return peers
+
     def restart_member(self, slot):
-        self.peers[slot] = Peers(slot, self.models[slot], self._alliance, self.read_clock(slot))
-        self.peers[slot].set_roster(self._alliance, (), 1.0)
+        self.peers[slot] = self._create_peers(slot)
         for peers in self.peers.values():
             if slot in peers.overlay.links:
                 peers.overlay.close_link(slot, peers.tick)

@@ -68,6 +68,10 @@ class TestWrongClock:
         assert get_error_rounds(error_s, 0, [0], round(hold_s / 0.2) + 10) == 0
 
 
+def test_repaired_clock_that_one_neighbor_confirms_corrects_the_schedule_within_ten_rounds():
+    assert get_error_rounds(-3_600, 0, [0], 10) in (-1, 0)
+
+
 def test_link_delay_and_old_frames_do_not_move_the_clock():
     assert get_error_rounds(0, 0, [-0.7] * 6, 1_000) == 0
     assert get_error_rounds(0, 0, [-60] * 6, 3) == 0

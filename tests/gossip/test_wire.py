@@ -16,10 +16,11 @@ from meshwell.gossip import (
     encode_frame,
     encode_release,
 )
-from meshwell.gossip.wire import NO_BALLOT, Ballot, Tally
+from meshwell.gossip.wire import NO_BALLOT, Ballot, Tally, Vote
 from tests.gossip import wire_twin
 
-BALLOT = Ballot(True, 7, (Tally(-2, 0x0103, 0x80), Tally(5, 0, 1)))
+VOTE = Vote(3, -2, 9, bytes(range(64)))
+BALLOT = Ballot(True, 7, (Tally(-2, 0x0103, 0x80), Tally(5, 0, 1)), (VOTE,))
 RELEASE = Release(9, -3, b"payload")
 FRAME = Frame(2, 1, -3, 1.5, True, False, True, bytes(range(65)), encode_release(RELEASE))
 
@@ -38,7 +39,8 @@ def test_byte_layout_of_version_4():
 
 def test_byte_layout_of_a_ballot():
     plain, frame = encode_frame(FRAME), msgspec.structs.replace(FRAME, ballot=BALLOT)
-    ballot = bytes.fromhex("01 07 02 0200 feffffffffffffff 0301 8000 0500000000000000 0000 0100")
+    ballot = bytes.fromhex("01 07 02 0200 01 feffffffffffffff 0301 8000 0500000000000000 0000 0100")
+    ballot += bytes.fromhex("0300 feffffffffffffff 0900000000000000") + VOTE.signature
     assert encode_frame(frame) == b"\x04\x15" + plain[2:97] + ballot + plain[97:]
     assert decode_frame(encode_frame(frame)) == frame
 

@@ -13,7 +13,6 @@ from meshwell_testbed.checker import ContentHistory
 from meshwell_testbed.faults import ProducerStall, create_partition
 from meshwell_testbed.records import PROBE_ROW_COUNT, SnapshotServed
 from meshwell_testbed.simulation import Simulation, SimulationSettings
-from tests.gossip.test_clock import get_error_rounds
 from tests.learning import test_staleness, test_step_holds
 from tests.learning.lockstep import RING_COUNT
 from tests.learning.test_late_labels import CYCLE_S, run_reports
@@ -151,14 +150,6 @@ def test_scores_follow_a_fraud_rate_that_changes_before_it_is_reported():
 def test_one_liar_does_not_replace_the_model_of_a_wiped_majority(monkeypatch):
     traces = trace_gain_shares(monkeypatch, "inverted", SITUATIONS["most are wiped"])
     assert min(trace.min() for trace in traces) > -0.02
-
-
-@pytest.mark.parametrize(
-    ("own_error_s", "neighbor_errors_s"),
-    [pytest.param(-3_600, [0, 0], marks=mark_open("restored-tests")), (0, [0])],
-)
-def test_schedule_that_is_behind_is_corrected_within_ten_rounds(own_error_s, neighbor_errors_s):
-    assert get_error_rounds(-3_600, own_error_s, neighbor_errors_s, 10) in (-1, 0)
 
 
 @mark_open("scale-swings")

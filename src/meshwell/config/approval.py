@@ -7,7 +7,7 @@ import msgspec
 
 from meshwell.config.alliance import Alliance
 from meshwell.config.files import lock_file, read_file, read_json_file, write_json_file
-from meshwell.config.keys import load_private_key
+from meshwell.config.key_loading import load_private_key
 from meshwell.config.update_store import UpdateStore
 from meshwell.config.updates import (
     SignedUpdate,

@@ -13,12 +13,8 @@ from meshwell.config.checked_alliance import load_applied_alliance
 from meshwell.config.claim_keys import save_previous_claim_key
 from meshwell.config.creation import select_noise_multiplier
 from meshwell.config.files import read_file
-from meshwell.config.keys import (
-    create_certificate,
-    generate_key_files,
-    get_key_paths,
-    load_private_key,
-)
+from meshwell.config.key_loading import load_private_key
+from meshwell.config.keys import create_certificate, generate_key_files, get_key_paths
 from meshwell.config.member import MemberConfig, get_card_path, load_member_config
 from meshwell.config.member_edits import update_member_file
 from meshwell.config.validation import ConfigError

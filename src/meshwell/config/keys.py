@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 
-from meshwell.config.files import PUBLIC_MODE, SECRET_MODE, read_file, write_file
+from meshwell.config.files import PUBLIC_MODE, SECRET_MODE, write_file
 from meshwell.config.validation import ConfigError
 
 # The roster decides which key is valid, so a wrong clock must not fail a handshake.
@@ -71,17 +71,6 @@ def save_private_key(private_key: PrivateKeyTypes, path: Path) -> None:
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
     write_file(path, key_pem, SECRET_MODE)
-
-
-def load_private_key(path: Path) -> Ed25519PrivateKey:
-    key_pem = read_file(path)
-    try:
-        private_key = serialization.load_pem_private_key(key_pem, password=None)
-    except (ValueError, TypeError, UnsupportedAlgorithm):
-        raise ConfigError(f"{path}: not an unencrypted PEM private key") from None
-    if not isinstance(private_key, Ed25519PrivateKey):
-        raise ConfigError(f"{path}: not an Ed25519 key")
-    return private_key
 
 
 def is_signature_valid(public_key_hex: str, signature: bytes, message: bytes) -> bool:

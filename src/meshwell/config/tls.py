@@ -16,6 +16,7 @@ import msgspec
 from meshwell.config.alliance import Alliance, RosterEntry
 from meshwell.config.claim_keys import load_claim_keys
 from meshwell.config.files import read_file
+from meshwell.config.key_loading import load_private_key
 from meshwell.config.member import MemberConfig
 from meshwell.config.validation import ConfigError, parse_address
 from meshwell.errors import MeshwellError
@@ -81,6 +82,7 @@ class PeerTls:
         self.server_context = self._create_context(ssl.PROTOCOL_TLS_SERVER, None)
         self.server_context.sni_callback = self._select_server_context
         self.get_fingerprint = functools.cache(alliance.compute_fingerprint)
+        self.private_key = load_private_key(config.key_path)
         self.claim_keys = load_claim_keys(config, alliance)
 
     def get_client_context(self, slot: int) -> ssl.SSLContext:

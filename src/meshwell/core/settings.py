@@ -4,6 +4,8 @@ import math
 from dataclasses import dataclass, field
 from typing import Self
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
 from meshwell.config import MemberConfig, ShareDelays
 from meshwell.config.member import DEFAULT_DISPUTE_HORIZON_DAYS, DEFAULT_SHARE_DELAYS
 from meshwell.features import RowKind
@@ -26,12 +28,16 @@ class LearnerSettings:
     has_late_reports: bool = True
     column_policy: ColumnPolicy = SYNTHETIC_COLUMN_POLICY
     dispute_horizon_days: int = DEFAULT_DISPUTE_HORIZON_DAYS
+    # Without it, the learner signs no votes on the time.
+    private_key: Ed25519PrivateKey | None = field(default=None, repr=False, compare=False)
     local_columns: LocalColumns = ()
     card_key: bytes = field(default=b"", repr=False)
     label_maturity_s: float | None = None
 
     @classmethod
-    def from_config(cls, config: MemberConfig) -> Self:
+    def from_config(
+        cls, config: MemberConfig, private_key: Ed25519PrivateKey | None = None
+    ) -> Self:
         return cls(
             config.member_id,
             config.epsilon_cap,
@@ -43,6 +49,7 @@ class LearnerSettings:
             config.has_late_reports,
             config.column_policy,
             dispute_horizon_days=config.dispute_horizon_days,
+            private_key=private_key,
             local_columns=config.local_columns,
             card_key=bytes.fromhex(config.local_features.card_key if config.local_features else ""),
             label_maturity_s=config.label_maturity_s,

@@ -3,7 +3,8 @@
 The schedule is the time that most clocks of the alliance show. A learner votes for its raw wall
 clock, never for a corrected time, so repairing the clocks repairs the network. The exception is a
 forward step that has not yet lasted, during which it votes for the schedule. Where the votes or
-schedules of a neighborhood differ, `ballot.py` counts the votes of all members.
+schedules of a neighborhood differ, `ballot.py` counts the votes of all members, and
+`signed_votes.py` checks that count.
 
 The phase correction aligns the rounds of clocks that differ by less than the tolerance. It is the
 smallest shift that brings the schedule close to the median of the neighbors' schedules. Each
@@ -20,6 +21,7 @@ from functools import partial
 import msgspec
 
 from meshwell.gossip.ballot import BALLOT_HOP_COUNT, TallySet
+from meshwell.gossip.signed_votes import SignedVotes
 from meshwell.gossip.wire import MAX_WALL_S, NO_BALLOT, Ballot
 
 # A neighbor's vote is late by the link's delay and by up to two rounds, so smaller differences are
@@ -104,6 +106,7 @@ class RoundClock:
         self._neighbors: Sequence[PeerClock] = ()
         self.unreachable_slots: Iterable[int] = ()  # A tally that has them may be false.
         self._tallies = TallySet(own_slot, self._tolerance_rounds)
+        self.votes = SignedVotes(own_slot, self._tolerance_rounds, self._tallies.epoch_round_count)
         self._tick = self._dissent_round_count = self._ballot_round_count = 0
         self.ballot = NO_BALLOT
         self._locate_round(now)
@@ -121,6 +124,14 @@ class RoundClock:
         return (
             2 * tallies.get_members(self._offset).bit_count() <= tallies.roster_bitmap.bit_count()
         )
+
+    @property
+    def _start_rounds(self) -> float:
+        """The monotonic clock at the start of the round."""
+        return self.next_start_s / self._round_interval_s - 1
+
+    def receive_votes(self, sender_slot: int, ballot: Ballot) -> None:
+        self.votes.add_votes(sender_slot, ballot.votes, self._start_rounds, self._offset)
 
     def set_roster(self, slots: Iterable[int]) -> None:
         self._tallies.roster_bitmap = sum(1 << slot for slot in slots)
@@ -218,12 +229,16 @@ class RoundClock:
         if rival is None:
             self._dissent_round_count = 0
             return
-        target, is_local = rival
+        target, is_local, is_proved = rival
         self._dissent_round_count += 1
         # Tallies take time to fill, and a forward move uses up round numbers.
         round_count, is_own = 2 * self._tallies.epoch_round_count, self._is_near(target, own_offset)
         is_complete = self._ballot_round_count >= round_count
-        if (is_local and target < self._offset) or (is_own and (is_local or is_complete)):
+        if (
+            is_proved
+            or (is_local and target < self._offset)
+            or (is_own and (is_local or is_complete))
+        ):
             round_count = CONFIRMATION_ROUND_COUNT
         if (is_local and is_joining) or self._dissent_round_count >= round_count:
             self._offset = own_offset if is_own else target
@@ -278,16 +293,19 @@ class RoundClock:
             for neighbor, schedule in zip(self._neighbors, schedules, strict=True)
             for tally in neighbor.ballot.tallies
         )
-        start_rounds = self.next_start_s / self._round_interval_s - 1
-        tallies = self._tallies.merge_tallies(start_rounds, self._offset, votes[0], received)
-        self.ballot = Ballot(self._is_holding, hop_count, tallies)
+        times = self._start_rounds, self._offset, votes[0]
+        tallies = self._tallies.merge_tallies(*times, received)
+        self.ballot = Ballot(self._is_holding, hop_count, tallies, self.votes.take_votes(*times))
         self._ballot_round_count += 1
 
-    def _find_rival(self, votes: list[float], schedules: list[float]) -> tuple[float, bool] | None:
-        """Return the offset that should replace the schedule, and whether the neighborhood agrees.
+    def _find_rival(
+        self, votes: list[float], schedules: list[float]
+    ) -> tuple[float, bool, bool] | None:
+        """Return the offset that should replace the schedule, whether the neighborhood agrees, and
+        whether the signed votes prove that most members do.
 
         A tally outvotes another only with the members that the other lacks, so no false tally
-        outvotes one that has half of the roster. The offset also needs two direct supporters.
+        outvotes one that has half of the roster. It also needs two neighbors, and signed votes.
         """
         own_members, rivals = self._tallies.get_members(self._offset), []
         max_offset = MAX_SCHEDULE_TIME_S / self._round_interval_s
@@ -296,19 +314,29 @@ class RoundClock:
                 continue
             members = self._tallies.get_members(offset)
             vote_count = self._count_near(offset, votes)
-            if (own_members & ~members).bit_count() > max(vote_count, members.bit_count()):
-                continue
+            is_plausible, is_proved = self.votes.weigh_rival(
+                offset, self._offset, self._start_rounds
+            )
             user_count = self._count_near(offset, candidates)
+            is_plausible &= max(vote_count, user_count) >= 2
+            # Votes for an earlier time may be replayed, until their voters' new ones have arrived.
+            is_proved &= is_plausible and offset > self._offset
+            is_outvoted = (own_members & ~members).bit_count() > max(
+                vote_count, members.bit_count()
+            )
+            if is_outvoted and not is_proved:
+                continue
             is_unanimous = vote_count == len(votes) and offset < self._offset
             is_local = is_unanimous or 2 * user_count > len(votes)
             excluded_members = own_members | sum(1 << slot for slot in self.unreachable_slots)
             has_won = (members & ~excluded_members).bit_count() > own_members.bit_count()
-            if is_local or (has_won and max(vote_count, user_count) >= 2):
-                rivals.append((members.bit_count(), is_local, offset))
+            if is_proved or is_local or (has_won and is_plausible):
+                rivals.append((is_proved, members.bit_count(), is_local, offset))
         if not rivals:
             return None
-        _, is_local, offset = max(rivals)
-        return statistics.median(c for c in candidates if self._is_near(c, offset)), is_local
+        is_proved, _, is_local, offset = max(rivals)
+        target = statistics.median(c for c in candidates if self._is_near(c, offset))
+        return target, is_local, is_proved
 
     def _count_near(self, offset: float, offsets: list[float]) -> int:
         return sum(abs(item - offset) <= self._tolerance_rounds for item in offsets)

@@ -81,7 +81,7 @@ class SettingsReloader:
         self._apply_tokens(loaded.tokens)
         try:
             self._learner.apply_settings(
-                LearnerSettings.from_config(loaded.config), loaded.alliance
+                LearnerSettings.from_config(loaded.config, loaded.tls.private_key), loaded.alliance
             )
         except MeshwellError as error:  # Only another edit can change this result.
             self.error = str(error)

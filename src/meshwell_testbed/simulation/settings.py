@@ -12,6 +12,7 @@ from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
 from meshwell_testbed import workload as workloads
 from meshwell_testbed.assessment import RECOVERY_ROUNDS
 from meshwell_testbed.job import JobSettings
+from meshwell_testbed.member_keys import derive_certificates, derive_private_key
 from meshwell_testbed.textbook import TextbookNoise
 from meshwell_testbed.workload import RowSource, StandardWorkload
 
@@ -132,6 +133,7 @@ class SimulationSettings(JobSettings):
             share_delay_s=ShareDelays(*[self.get_share_delay_s()] * 3),
             # As in the benchmark. The simulated disks of a large alliance would not fit in memory.
             has_late_reports=self.is_small or self.label_delay_s > 0,
+            private_key=derive_private_key(member.id),
         )
 
     def create_alliance(self, workload: RowSource) -> Alliance:
@@ -142,7 +144,7 @@ class SimulationSettings(JobSettings):
                 slot=slot,
                 id=f"member-{slot:04d}",
                 address="" if slot in outbound_slots else f"member-{slot:04d}.invalid:7400",
-                certificates=(),
+                certificates=derive_certificates(f"member-{slot:04d}"),
                 declared_rate=float(workload.declared_rates[slot]),
                 noise_multiplier=multipliers[self.get_epsilon_cap(slot)],
             )
