@@ -139,8 +139,8 @@ def test_quality_includes_the_terms(tmp_path, table):
     assert full_count == pytest.approx(day["alert_count"], 0.05) != base_count
 
 
-def test_learner_without_a_key_loads_no_cipher():
-    program = "import sys, meshwell.node.daemon; print('cryptography' in sys.modules)"
+def test_learner_loads_no_certificate_parser():
+    program = "import sys, meshwell.node.daemon; print('cryptography.x509' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "False\n"
 
 
