@@ -39,7 +39,7 @@ That fits a stalled disk, which delays a snapshot in both designs, but the membe
   Fetching at once while the own version is old passes it too, but only narrows the window.
 
 Of the two other seeds, 42000039 is fixed below. In 42000060 all disks went back, and by the trace nobody held the lost version, so the checker seems to be wrong.
-The patch has had no passing CI run. The last one failed in five modules, two of which were fixed afterwards, and the samples of format 5 need `make samples`.
+The patch has had no passing CI run. The last one had 13 failures among 8,289 tests, of which 4 were not the patch's. Two of the failing modules were fixed afterwards, and the samples of format 5 need `make samples`.
 
 ## Earlier comparisons
 

@@ -57,6 +57,8 @@ This is no proof. If the alliance never relearns a weight, a member must either 
 
 - Retention ends before the weight is relearned (106228, 103549). It lasts at most 67 s at the default interval, and
   a production window can last for days. Only a merge that keeps the better informed value of each weight would fix that.
+- Among 5,000 real learners, one snapshot returned by 0.74 to its content of 166 rounds earlier. That was not traced. Retention keeps a lost step of one logit for 23 cycles, or 161 rounds,
+  so it fits a step that one region took and a merge undid.
 - A merge that restores an older, larger weight is not opposed.
 - A member without its disk has nothing to compare with. On 102215 it takes the median of an empty, a nearly empty and
   a trained state. On seed 36 of `test_rollbacks.py` it adopts a state with the holder's information, but not its weights.

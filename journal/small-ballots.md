@@ -23,6 +23,8 @@ relays that once: 82 bytes and one verification per voter. A tally wins only if 
 
 A proved majority also ends the wait of two ballot epochs for a forward move. A schedule that is an hour behind is corrected within 10 rounds of the first link, instead of 46.
 
+Every learner now loads `cryptography`: 2.5 MB of private memory, and 6 MB that processes share.
+
 | Choice | Why |
 | --- | --- |
 | The bitmaps stay | A sample of 64 calls 45% against 55% wrongly one time in five. Beyond 64 members, it only has to show half of the schedule's votes, or two thirds of all for a quick move. |

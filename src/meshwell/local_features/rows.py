@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from meshwell.arrays import BoolArray, IntArray
 from meshwell.features import PackedBatch
@@ -52,9 +53,6 @@ class LocalRows(msgspec.Struct, frozen=True, array_like=True):
 
 def compute_keyed_hashes(codes: Codes, key: bytes) -> Codes:
     """Return half of the AES encryption of each code as its own block: a pseudorandom function."""
-    # Only a learner with a key imports these 6 MB, when it computes its `key_digest`.
-    from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
-
     blocks = np.stack([codes, np.zeros_like(codes)], 1).astype("<u8")
     data = Cipher(algorithms.AES(key), modes.ECB()).encryptor().update(blocks.tobytes())
     return np.frombuffer(data, "<u8")[::2]
