@@ -4,7 +4,7 @@ import resource
 import shutil
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from meshwell.config import (
     ConfigError,
@@ -213,6 +213,19 @@ def test_change_applies_after_a_file_was_briefly_absent(tmp_path, alliance, patt
     assert not watcher.is_current and path.name in watcher.error
     (tmp_path / "moved").rename(path)
     check_restrictions_apply(watcher)
+
+
+@pytest.mark.parametrize("is_reference", [False, True])
+@pytest.mark.parametrize("pattern", ["alliance.json", "key-*", "certificate-*"])
+def test_absent_file_does_not_delay_a_replaced_token(tmp_path, alliance, pattern, is_reference):
+    config_path, token = get_config_path(tmp_path, "alder"), "t" * 20
+    watcher = ConfigWatcher(config_path)
+    (token_path := tmp_path / "token").write_text(token)
+    tokens = asdict(watcher.tokens) | {"ingest": f"file:{token_path}" if is_reference else token}
+    update_member_file(config_path, {"tokens": tokens})
+    next(config_path.parent.glob(pattern)).unlink()
+    assert watcher.poll_files()
+    assert (watcher.is_current, watcher.tokens.ingest) == (False, token)
 
 
 def test_change_applies_after_no_descriptor_was_free(tmp_path, alliance):

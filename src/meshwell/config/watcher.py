@@ -102,6 +102,7 @@ class ConfigWatcher:
 
     def _reload_files(self) -> bool:
         """Append each failure to `_errors`, and return whether the values are current."""
+        is_current = True
         try:
             loaded = self._load_config()
             config = self._keep_restart_only_values(loaded)
@@ -118,11 +119,15 @@ class ConfigWatcher:
             self._switch_alliance(config, alliance)
             if self.alliance.features != self._start_features:
                 self._errors.append(f"the features of version {alliance.version} need a restart")
-            self.tokens = config.tokens.load_tokens()
         except (ConfigError, OSError) as error:
             self._errors.append(str(error))
-            return False
-        return True
+            is_current = False
+        try:  # Another file's failure must not keep a replaced token valid.
+            self.tokens = self.config.tokens.load_tokens()
+        except ConfigError as error:
+            self._errors.append(str(error))
+            is_current = False
+        return is_current
 
     def _switch_alliance(self, config: MemberConfig, alliance: Alliance) -> None:
         """A held version cannot delay a revocation: its withdrawals apply as blocks."""
