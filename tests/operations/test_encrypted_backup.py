@@ -92,6 +92,15 @@ def test_wrong_keys_are_named(tmp_path, config_path, archive_path, identity):
         create_encrypted_backup(config_path, archive_path, [str(identity.to_public())], print)
 
 
+def test_panic_of_the_library_fails_the_backup(config_path, archive_path):
+    """The key is the point 0, for which pyrage raises a BaseException."""
+    with pytest.raises(BackupError, match="all-zero"):
+        create_encrypted_backup(
+            config_path, archive_path.with_name("b.age"), [f"age1{'q' * 52}5cu47z"], print
+        )
+    assert list(archive_path.parent.iterdir()) == [archive_path]
+
+
 @pytest.mark.parametrize(
     ("name", "entry_type"),
     [

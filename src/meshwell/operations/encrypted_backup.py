@@ -120,8 +120,8 @@ def _connect_pipe(
             try:
                 write_data(pipe)
                 pipe.flush()
-            except Exception as error:
-                errors.append(error)
+            except BaseException as error:  # A panic of pyrage is no `Exception`.
+                errors.append(error if isinstance(error, Exception) else BackupError(str(error)))
 
     with ThreadPoolExecutor(1) as pool, open(read_descriptor, "rb") as pipe:
         pool.submit(run_writer)
