@@ -4,7 +4,7 @@ The large batches are new rows, and then the same rows again under other produce
 counts from when a request was due.
 """
 
-import itertools
+import gc
 import multiprocessing
 import tempfile
 import time
@@ -21,7 +21,7 @@ from meshwell_testbed.workload import StandardWorkload
 
 WORKLOAD = StandardWorkload(3)
 SCORE_INTERVAL_S, BATCH_INTERVAL_S, RETRY_INTERVAL_S = 0.01, 0.2, 0.2
-DAY_S, TIMEOUT_S = 86_400, 120
+DAY_S, TIMEOUT_S, SCORE_THREAD_COUNT = 86_400, 120, 16
 
 
 def generate_body(batch_index, row_count, time_s, kind):
@@ -55,23 +55,27 @@ def send_bulk_load(member, prefix, bodies, producer_count, kind):
 
 
 def measure_latencies_ms(member, producer_id, kind, stop):
-    """Send small batches as `producer_id`, or without one single-row scores."""
-    client, latencies_ms = member.create_client(TIMEOUT_S), []
+    """Send small batches in order as `producer_id`, or without one concurrent single-row scores."""
+    gc.disable()  # A full collection in this process would count as the learner's latency.
+    client, futures = member.create_client(TIMEOUT_S), []
     columns = WORKLOAD.generate_batch(0, 0.0, 1, np.random.default_rng(0))
     del columns["true_probability"], columns["is_fraud"]
     row, start_s = encode_body(columns), time.time()
-    for sequence in itertools.count():
-        due_s = start_s + sequence * (BATCH_INTERVAL_S if producer_id else SCORE_INTERVAL_S)
-        time.sleep(max(0, due_s - time.time()))
-        if stop.is_set():
-            break
+
+    def send_request(sequence, due_s):
         if producer_id:
             body = generate_body(int(1_000 * due_s), 300, due_s, kind)
             put_until_accepted(client, producer_id, sequence, body, kind)
         else:
             client.score(row)
-        latencies_ms.append(1_000 * (time.time() - due_s))
-    return latencies_ms
+        return 1_000 * (time.time() - due_s)
+
+    with ThreadPoolExecutor(1 if producer_id else SCORE_THREAD_COUNT) as executor:
+        while not stop.is_set():
+            due_s = start_s + len(futures) * (BATCH_INTERVAL_S if producer_id else SCORE_INTERVAL_S)
+            time.sleep(max(0, due_s - time.time()))
+            futures.append(executor.submit(send_request, len(futures), due_s))
+    return [future.result() for future in futures]
 
 
 @click.command(context_settings={"show_default": True})
