@@ -1,17 +1,25 @@
 """Batches whose lookup runs beside the commits of other producers."""
 
 import random
+from functools import partial
 
 import numpy as np
 import pytest
 from msgspec.structs import astuple
 
 from meshwell.core import BatchRequest, Outcome, WriteQueue, id_lookups, ingest
+from meshwell.core.records import JOIN_PRODUCER_ID, BatchRecord
 from meshwell.privacy import id_memory
 from meshwell.storage import StorageError, transaction_store
 from meshwell.storage.key_lookup import KeyLookup
 from tests.core.network import Network
-from tests.core.test_report_join import INDEXES, create_transactions, restart_learner, send_batch
+from tests.core.test_report_join import (
+    INDEXES,
+    create_reports,
+    create_transactions,
+    restart_learner,
+    send_batch,
+)
 
 LOOKUPS = 0, WriteQueue.LOOKUPS
 
@@ -46,11 +54,38 @@ def test_other_producers_do_not_wait_for_a_bulk_lookup(tmp_path, monkeypatch):
     bulk, follower = submit_rows(network, "a", 0, range(1, 51)), submit_rows(network, "a", 1, [51])
     network.execute_writes(0)
     assert submit_rows(network, "b", 0, range(100, 150))[0].outcome is Outcome.OVERLOADED
-    assert send_batch(network, create_transactions([50], network.now.wall_s)).scheduled_row_count
-    assert bulk == follower == []
+    assert send_batch(network, create_transactions([52], network.now.wall_s)).scheduled_row_count
+    copy = submit_rows(network, "b", 0, [50])
+    network.execute_writes(0)
+    assert bulk == follower == copy == []
     network.stalled_queues.clear()
     network.execute_writes(0)
-    assert (astuple(*bulk)[3:7], follower[0].next_sequence) == ((49, 0, 0, 1), 2)
+    assert (astuple(*bulk)[3:7], follower[0].next_sequence) == ((50, 0, 0, 0), 2)
+    assert copy[0].duplicate_row_count == 1
+
+
+@pytest.mark.parametrize("row_count", [20, 21])
+def test_report_follows_its_transaction_whatever_the_size_of_that_batch(tmp_path, row_count):
+    network, results = start_network(tmp_path), []
+    submit_rows(network, "a", 0, range(1, 1 + row_count))
+    reports = create_reports([1], network.now.wall_s)
+    network.learners[0].submit_batch(BatchRequest("b", 0, None, reports), results.append)
+    network.execute_writes(0)
+    assert (results[0].scheduled_row_count, results[0].unmatched_row_count) == (1, 0)
+
+
+def test_released_reports_precede_the_commit_of_a_complete_lookup(tmp_path):
+    network = start_network(tmp_path)
+    learner = network.learners[0]
+    send_batch(network, create_reports([100], network.now.wall_s))
+    submit_rows(network, "a", 0, range(1, 51))
+    submit_rows(network, "b", 0, [100])
+    producer_ids = []
+    for queue in WriteQueue.BATCH_LOG, WriteQueue.LOOKUPS, *[WriteQueue.BATCH_LOG] * 2:
+        network.stores[0].execute_write(write := learner.take_write(queue))
+        learner.complete_write(write, None)
+        producer_ids += [x.producer_id for x in write.records if isinstance(x, BatchRecord)]
+    assert producer_ids == ["b", JOIN_PRODUCER_ID, "a"]
 
 
 def test_resend_in_small_batches_leaves_the_log_queue_until_it_ends(tmp_path):
@@ -84,20 +119,16 @@ def test_failed_bulk_lookup_is_repeated_before_the_write(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_first_acknowledged_row_of_each_id_stands_in_any_order_of_writes(tmp_path, seed):
+def test_first_submitted_row_of_each_id_stands_in_any_order_of_writes(tmp_path, seed):
     """Flushes, merges and checkpoints run between a lookup's creation, execution and commits."""
     network, rng = start_network(tmp_path), random.Random(seed)
     learner, first_indexes = network.learners[0], {}
     sequences, writes, unanswered_count = dict.fromkeys("abcd", 0), {}, 0
 
-    def check_result(rows, result):
+    def check_result(expected_counts, result):
         nonlocal unanswered_count
-        unanswered_count, known_count = unanswered_count - 1, len(first_indexes)
-        for id_hash, indexes in zip(rows.id_hashes.tolist(), rows.indexes.tolist(), strict=True):
-            first_indexes.setdefault(id_hash, indexes)
-        new_count = len(first_indexes) - known_count
-        assert result.outcome is Outcome.ACCEPTED
-        assert astuple(result)[3:7] == (new_count, 0, 0, rows.row_count - new_count)
+        unanswered_count -= 1
+        assert (result.outcome, astuple(result)[3:7]) == (Outcome.ACCEPTED, expected_counts)
 
     for step in range(10_000):
         if step < 1_500 and rng.random() < 0.03:
@@ -106,8 +137,13 @@ def test_first_acknowledged_row_of_each_id_stands_in_any_order_of_writes(tmp_pat
             rows.indexes = INDEXES[rng.choices(range(len(INDEXES)), k=size)]
             request = BatchRequest(producer_id, sequences[producer_id], None, rows)
             sequences[producer_id] += 1
-            unanswered_count += 1
-            learner.submit_batch(request, lambda result, rows=rows: check_result(rows, result))
+            unanswered_count, known_count = unanswered_count + 1, len(first_indexes)
+            for id_hash, indexes in zip(rows.id_hashes, rows.indexes.tolist(), strict=True):
+                first_indexes.setdefault(id_hash, indexes)
+            new_count = len(first_indexes) - known_count
+            learner.submit_batch(
+                request, partial(check_result, (new_count, 0, 0, size - new_count))
+            )
         elif rng.random() < 0.02:
             learner.request_checkpoint()
         elif (queue := rng.choice(list(WriteQueue))) not in writes:

@@ -156,7 +156,8 @@ class TransactionStore:
     def find_rows(self, id_hashes: NDArray[np.uint64], last_day: int) -> Rows:
         """Return the row of each id, none of which is from after `last_day`, or one with day 0.
 
-        Blocks. Any thread may call it, but not during `add_rows` or the deletion of segments.
+        Blocks. Any thread may call it, but not during the deletion of segments. It may miss the
+        rows of a concurrent `add_rows`.
         """
         search, new_rows = Search(id_hashes, self.dtype), bytes(self._new_rows)
         for segment in self._segments[::-1]:  # A flush adds its segment before it removes rows.
