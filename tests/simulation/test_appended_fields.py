@@ -75,8 +75,9 @@ def run_growth(applied_count, lacking_count, round_counts, lead_rounds=300, **fi
 
 @pytest.mark.parametrize(("applied_count", "label_delay_s"), [(8, 0.0), (6, 0.0), (8, 50.0)])
 def test_members_learn_the_field_and_the_others_keep_the_rest(applied_count, label_delay_s):
+    round_counts = 100, 200, 500 + round(15 * label_delay_s)  # which is three delays more
     measurements, has_field = [], np.isin(range(MEMBER_COUNT), range(2, applied_count))
-    for simulation in run_growth(applied_count, 2, [100, 200, 500], label_delay_s=label_delay_s):
+    for simulation in run_growth(applied_count, 2, round_counts, label_delay_s=label_delay_s):
         measurements.append(measure_snapshots(simulation))
         # The checker of P4 compares encodings, which differ. tests/core compares the rows.
         assert [item for item in get_violations(simulation) if item.promise != "P4"] == []
@@ -84,3 +85,9 @@ def test_members_learn_the_field_and_the_others_keep_the_rest(applied_count, lab
     assert shares[0].max() < 0.2 < 0.3 < shares[-1, has_field].min()
     assert shares.min() > 0.05
     assert ratios == pytest.approx(1, abs=0.3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The new rows lack their reports.")
+def test_young_local_models_keep_their_rate_after_gaining_a_field():
+    for simulation in run_growth(6, 2, [], label_delay_s=100.0, has_refits=True):
+        assert measure_snapshots(simulation, use_snapshot=False)[1].min() > 0.8

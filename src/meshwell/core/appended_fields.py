@@ -51,7 +51,7 @@ class FieldAppender:
             record.local_rows = LocalRows(layout, pad(local.data, lambda _: layout.create_dtype()))
         return record
 
-    def convert_checkpoint(self, checkpoint: Checkpoint) -> Checkpoint:
+    def convert_checkpoint(self, checkpoint: Checkpoint, agreed_time_s: float) -> Checkpoint:
         """Its local model may need a migration first, so `convert_local_model` is separate."""
         sizes, count = self._spec.field_sizes, self._stored_count
         if not self._is_converting:
@@ -90,6 +90,8 @@ class FieldAppender:
             windows=replace(checkpoint.windows, indexes=window_indexes.astype("<u4").tobytes()),
             join=replace(join, store=store, arrived_transactions=arrived),
             local_features=replace(local, stores=local_stores),
+            append_times_s=checkpoint.append_times_s
+            | dict.fromkeys(self._spec.field_names[count:], agreed_time_s),
         )
 
     def convert_local_model(self, data: bytes) -> bytes:

@@ -172,6 +172,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     join: JoinState = JoinState()
     local_features: LocalFeatureState = LocalFeatureState()
     quality: QualityState = QualityState()
+    append_times_s: dict[str, UnixTime] = {}  # by appended field, until when rows lacked it
 
 
 def encode_checkpoint(
