@@ -180,7 +180,8 @@ def test_damaged_batch_changes_nothing(first, second, config_path):
         assert follower.store.follow_batch(line[:index] + suffix)[0] == first or (
             decode_update(line[:index] + suffix) == decode_update(line)
         )
-    for batch in b"[" * 100_000, b"\xff\n", b'{"version":2,"difference":"\xff"}':
+    huge_version = line.replace(b'"version":2', b'"version":%d' % 2**64, 1)
+    for batch in b"[" * 100_000, b"\xff\n", b'{"version":2,"difference":"\xff"}', huge_version:
         assert "not a meshwell-update/1 file" in follower.receive_batch(batch)[0]
 
 

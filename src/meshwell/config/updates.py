@@ -1,7 +1,7 @@
 """The signed update: the difference that leads to an alliance version, with its approvals."""
 
 from collections.abc import Sequence
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 
@@ -20,7 +20,7 @@ class OtherBaseError(ConfigError):
 
 class SignedUpdate(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format: Literal["meshwell-update/1"] = "meshwell-update/1"
-    version: int
+    version: Annotated[int, msgspec.Meta(ge=1, le=10**9)]
     fingerprint: str  # of the resulting alliance file
     difference: str  # JSON, parsed only once the signatures are verified
     signatures: dict[str, bytes] = {}  # by public key
