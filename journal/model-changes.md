@@ -30,6 +30,13 @@ The table has eight simulated members with a label delay of 500 rounds, of which
 
 Sharing the true values before the start, to measure their frequencies earlier, learned faster: 0.26 against 0.18 gain share after 100 rounds. But with the short lead, one of two seeds scored 0.52 of its rate. So they stay withheld.
 
+On fresh seeds, one run with the short lead still fell from a gain share of 0.14 to -0.02. Withholding the field for three label delays while its weights trained did not help (0.02).
+Now a learner treats it as not started for that time. On seeds 12 to 14, no member with the column then fell behind those without it. But learning is slow:
+900 rounds after that time, one seed had reached 0.32 and two were still at 0.13 and 0.14. The cause was not traced; windows that had grown long meanwhile are the likely one.
+
+In the local model, the missing value took a part of the level, and live rows scored 22 to 28% higher after the restart. Values that it has not learned now get the mean weight of the newest rows,
+and the same three seeds change by 0 to 2%.
+
 A wrong guess: equal weights in the state do not make equal weights in the snapshot. While most members had not applied a retirement, their votes restored the old weights.
 Equalizing inside `compute_snapshot` then fought with the retention of lost weights, and a restart broke P5. It is now the last step of `ServedModel.update_snapshot`.
 
@@ -40,5 +47,5 @@ A correction from 1,000 s to 100 s lowered the ratio from 0.91 to 0.79, and it w
 
 ## Limits
 
-The shared weights of an appended field stayed near 0 while at most half of eight members had it.
+The shared weights of an appended field stayed near 0 while at most half of eight members had it. With 28 of 32, some members still had none of its gain after 1,000 rounds.
 The last intercept's windows close by its index, so members with different fields can close them in different cycles.

@@ -26,6 +26,12 @@ A relay could have padded an update to 1 MiB with false signatures, so only vali
 `python -m tests.simulation.update_spread --seed S` runs the real overlay and exchange without models. A tenth of the members forge or stall, and 1% fall silent.
 Every member waits for the measured verification and reload, and for a whole polling interval.
 
+| 5,000 members | Verification, reload | In effect at 50%, 99% and all |
+| --- | --- | --- |
+| Seed 1 | 0.22 s, 0.12 s | 7.0, 7.8 and 8.6 s |
+| Seed 2 | 0.10 s, 0.05 s | 5.6, 6.2 and 6.2 s |
+| Seed 3, with `--slowdown 10` | 1.1 s, 0.6 s | 11.6, 14.8 and 14.8 s |
+
 `python -m tests.cli.test_signed_updates 12 40 SEED`, for seeds 1 to 3, published 40 versions with random approvers to 12 real learners. After each, one of ten was killed or paused,
 while those ten ingested 433,700 rows in all. One more was down for all 40, and one was revoked. No status showed a version going back, no row was lost, and all that remained reached the last version.
 

@@ -1,6 +1,6 @@
 """Converts what a learner stored before the alliance appended fields.
 
-Every stored row gets the missing value in each, and every model the weight 0, so no score changes.
+Every stored row gets the missing value in each, and every model the weight 0.
 As in `migrations`, this happens in memory, until the first checkpoint. Segments are not rewritten.
 """
 
