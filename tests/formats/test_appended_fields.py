@@ -6,7 +6,7 @@ from meshwell.config import load_member_alliance
 from meshwell.features import Field, format_feature_spec
 from tests.cli.members import wait_until
 from tests.formats import test_samples
-from tests.formats.test_samples import PROBE_ROWS, start_and_check_rows
+from tests.formats.test_samples import PROBE_ROWS, check_rows
 
 sample_directory = test_samples.sample_directory
 expected, member = test_samples.expected, test_samples.member
@@ -19,7 +19,8 @@ def test_first_start_can_also_append_a_field(member, expected):
     options = "--base", "alliance.json", "--features", "new.toml", "--start", "2020-01-01T00:00Z"
     fingerprint = member.build_alliance("new.json", *options)
     member.run("alliance", "apply", "new.json", "--fingerprint", fingerprint)
-    start_and_check_rows(member, expected)
+    member.start()
+    check_rows(member, expected)
     wait_until(lambda: member.call_api("is_ready"))
     chip, online = member.call_api("score", PROBE_ROWS).probabilities
     assert chip < 0.1 < 0.25 < online
