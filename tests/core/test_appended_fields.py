@@ -153,3 +153,20 @@ def test_version_without_a_stored_field_is_refused(tmp_path):
     network.alliance = founding_version
     with pytest.raises(RecordError, match="feature_spec_hash"):
         network.restart_learner(0)
+
+
+def test_stored_backlog_is_shared_once(tmp_path):
+    network = GrowingNetwork(tmp_path)
+    network.kill_learner(1)
+    rows = network.create_wide_rows(ids := range(1, 101), 0)
+    rows.event_times += np.arange(100) * 0.3
+    network.send_rows(rows)
+    network.run_rounds(360)
+    network.stop_learner(0)
+    assert (network.shared_rows, network.learners[0]._gate.scheduler.has_backlog) == ([], True)
+    network.append_field(NEW_FIELDS[0])
+    network.restart_learner(0)
+    network.start_learner(1)
+    network.run_rounds(500)
+    summed = [row for call in network.summed_rows[-1] for row in call.args[1]["indexes"].tolist()]
+    assert summed == list_expected_indexes(network, ids, FOUNDING_COUNT)
