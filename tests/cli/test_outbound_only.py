@@ -62,6 +62,8 @@ def test_member_links_and_its_later_copy_stops(tmp_path, monkeypatch):
     monkeypatch.setattr(Member, "run_init", run_init)
     with contextlib.closing(MemberGroup(tmp_path)) as group:
         alder, birch = group.start_alliance("alder", "birch")
+        assert "birch: is outbound-only" in alder.run("doctor", "--all").stdout
+        assert "outbound-only and" not in birch.run("doctor", "--all").stdout
         standby = create_copy(group, birch, can_reach_original=True)
         standby.start()
         wait_until(lambda: standby.get_status()["state"] == "superseded")

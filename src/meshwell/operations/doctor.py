@@ -91,6 +91,10 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
             yield check_disk_forecast(config, alliance, status)
     entries = select_neighbors(config, alliance, linked_ids, include_all_members)
     yield from check_peers(watcher.tls, alliance, entries)
+    for entry in alliance.members if include_all_members else ():
+        if not entry.address and entry.id not in (config.member_id, *config.blocked_members):
+            message = "is outbound-only and cannot be probed; ask it for its version and release"
+            yield Finding(WARNING, f"neighbor {entry.id}", message)
 
 
 def _check_secret_modes(config_path: Path, config: MemberConfig) -> Iterator[Finding]:
