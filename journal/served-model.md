@@ -51,6 +51,11 @@ answers 503 for its snapshot.
 Not built: a history of snapshots with the checker's own distance. It needs more stored data, and a new step on one
 weight would hide the loss of another.
 
+## A join that lost its links
+
+On seed 8602629, a new machine had two trained states, and was still waiting for a third when its links closed. Being isolated, it served its empty model.
+It now finishes the join from the answers that it has, as if their senders were its neighbors. Answers expire after 25 rounds of isolation, because their age is then unknown.
+
 ## What remains
 
 This is no proof. If the alliance never relearns a weight, a member must either drop it or disagree for good.

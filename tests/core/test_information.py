@@ -127,3 +127,21 @@ def test_rows_of_an_isolated_learner_enter_once_after_it_has_rejoined(network):
         network.start_learner(slot)
     network.run_rounds(200)
     assert sorted(row_id for row_id, _ in network.shared_rows) == list(range(1, 101))
+
+
+@pytest.mark.parametrize("neighbor_count", [1, 2])
+@pytest.mark.parametrize("kind", ["new_machine", "image"])
+def test_joiner_that_loses_its_links_serves_the_model_that_it_has_received(
+    network, kind, neighbor_count
+):
+    copy = network.copy_disk(0)
+    served_logits, progress = train_until_idle(network)
+    for slot in range(1 + neighbor_count, 5):
+        network.kill_learner(slot)
+    learner = network.replace_disk(0, copy if kind == "image" else None)
+    while len(learner._shared.answered_slots) < neighbor_count:
+        network.run_rounds(1)
+    assert learner._shared.is_joining
+    for slot in range(1, 1 + neighbor_count):
+        network.kill_learner(slot)
+    check_model_spreads(network, served_logits, progress)
