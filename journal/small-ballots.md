@@ -21,17 +21,17 @@ failed dials moved it and one other. One liar could also void a true tally by ad
 During a ballot, up to 64 members, drawn by hash, sign their time once per 20 rounds, and each learner
 relays that once: 82 bytes and one verification per voter. A tally wins only if its signed votes outnumber the schedule's. With 20 of 60, or 60 of 200, members running, two liars no longer move a schedule.
 
-A proved majority also ends the wait of two ballot epochs for a forward move. A schedule that is an hour behind is corrected within 10 rounds of the first link, instead of 46.
+A signed majority also ends the wait of two ballot epochs, if all neighbors already use that time. A schedule that is an hour behind is corrected within 10 rounds of the first link, instead of 46.
 
 Every learner now loads `cryptography`: 2.5 MB of private memory, and 6 MB that processes share.
 
 | Choice | Why |
 | --- | --- |
-| The bitmaps stay | A sample of 64 calls 45% against 55% wrongly one time in five. Beyond 64 members, it only has to show half of the schedule's votes, or two thirds of all for a quick move. |
+| The bitmaps stay | A sample of 64 calls 45% against 55% wrongly one time in five. Beyond 64 members, it only has to show half of the schedule's votes, or two thirds of all to end the wait. |
 | A vote has a serial number | No time is agreed, so none can date a vote. A learner refuses a number below the voter's last. [Certified versions](certified-versions.md), for which this was built, had an agreed height instead. |
-| No quick move backward | It was built first. One liar's replayed votes then proved a majority before the voters' new ones had arrived. |
+| A quick move needs all neighbors, and no opposing tally | Signed votes alone first sufficed. Replayed ones then proved a majority before the new ones had arrived, backward and, after a repaired date, forward. |
 | A vote may be two epochs late | With certified versions and a window of 15 rounds, 100 members on links of 1 s took 280 rounds to one schedule, against 160. |
 | Fixed voters | Any member can falsify the reachable set, and a changing draw would depend on the disputed time. |
 
-**Open.** Liars can open a ballot, keep the votes, and replay them once most voters have left. That moves back a process that has not seen those votes: a new one, or one that their ballot did not reach.
+**Open.** Liars can open a ballot, keep the votes, and replay them once most voters have left. That moves a process that has not seen those votes: a new one, or one that their ballot did not reach. The move is backward, unless most clocks once showed a later time.
 It cannot tell them from a majority's whose clocks went back. A challenge in each vote would need a flood per learner.

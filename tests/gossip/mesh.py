@@ -126,6 +126,7 @@ class Mesh:
                     self.peers[sender].overlay.close_link(slot, self.peers[sender].tick)
         inbox[:] = [item for item in inbox if item[0] > self.time_s]
         changes = peers.start_round(now, is_joining=peers.tick < 15)
+        peers.clock.votes.round_number = round(self.time_s / ROUND_INTERVAL_S)
         release = Release(peers.tick, peers.clock.schedule_round, peers.tick.to_bytes(4))
         for receiver, data in peers.create_frames(encode_release(release), True):
             if slot in self.frame_changes:

@@ -51,10 +51,11 @@ UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/s
 
 
 @cache
-def sign_vote(slot, number):
+def sign_vote(slot, number, serial=None):
     """Return the vote that the member gave, or would have given, when its clock showed `number`."""
-    signature = derive_private_key(str(slot)).sign(encode_vote("alliance-0", number, number))
-    return Vote(slot, number, number, signature)
+    serial = serial or number
+    signature = derive_private_key(str(slot)).sign(encode_vote("alliance-0", number, serial))
+    return Vote(slot, number, serial, signature)
 
 
 @pytest.mark.parametrize("has_seen_votes", [True, pytest.param(False, marks=UNSEEN)])
@@ -88,6 +89,26 @@ def test_liars_cannot_replay_recent_votes_of_present_members(delay_s):
 
     mesh = Mesh([0] * 30, get_delay_s=lambda *_: delay_s)
     mesh.run_rounds(40)
+    mesh.frame_changes = dict.fromkeys(mesh.peers[0].overlay.neighbor_slots[:2], falsify_frame)
+    for _ in range(60):
+        mesh.run_rounds(1)
+        assert list_slots_off_schedule(mesh) == []
+
+
+@pytest.mark.parametrize("delay_s", [0.001, 0.5])
+@pytest.mark.parametrize("member_count", [8, 30, 60])
+def test_two_liars_cannot_replay_votes_for_a_later_time(member_count, delay_s):
+    """Most clocks once showed that time. All are correct again, and all members run."""
+
+    def falsify_frame(frame):
+        number = 18_000 + int((mesh.time_s - start_s) / 0.2)
+        ballot = Ballot(True, 255, (Tally(number, 0, 0),), votes)
+        return msgspec.structs.replace(frame, schedule_round=number, ballot=ballot)
+
+    votes = tuple(sign_vote(slot, 18_000, serial=1) for slot in range(1, member_count))
+    mesh = Mesh([0] * member_count, get_delay_s=lambda *_: delay_s)
+    mesh.run_rounds(60)
+    start_s = mesh.time_s
     mesh.frame_changes = dict.fromkeys(mesh.peers[0].overlay.neighbor_slots[:2], falsify_frame)
     for _ in range(60):
         mesh.run_rounds(1)

@@ -302,7 +302,7 @@ class RoundClock:
         self, votes: list[float], schedules: list[float]
     ) -> tuple[float, bool, bool] | None:
         """Return the offset that should replace the schedule, whether the neighborhood agrees, and
-        whether the signed votes prove that most members do.
+        whether all neighbors use it and most voters have signed it.
 
         A tally outvotes another only with the members that the other lacks, so no false tally
         outvotes one that has half of the roster. It also needs two neighbors, and signed votes.
@@ -314,27 +314,21 @@ class RoundClock:
                 continue
             members = self._tallies.get_members(offset)
             vote_count = self._count_near(offset, votes)
-            is_plausible, is_proved = self.votes.weigh_rival(
-                offset, self._offset, self._start_rounds
-            )
-            user_count = self._count_near(offset, candidates)
-            is_plausible &= max(vote_count, user_count) >= 2
-            # Votes for an earlier time may be replayed, until their voters' new ones have arrived.
-            is_proved &= is_plausible and offset > self._offset
-            is_outvoted = (own_members & ~members).bit_count() > max(
-                vote_count, members.bit_count()
-            )
-            if is_outvoted and not is_proved:
+            if (own_members & ~members).bit_count() > max(vote_count, members.bit_count()):
                 continue
+            user_count = self._count_near(offset, candidates)
             is_unanimous = vote_count == len(votes) and offset < self._offset
             is_local = is_unanimous or 2 * user_count > len(votes)
             excluded_members = own_members | sum(1 << slot for slot in self.unreachable_slots)
             has_won = (members & ~excluded_members).bit_count() > own_members.bit_count()
-            if is_proved or is_local or (has_won and is_plausible):
-                rivals.append((is_proved, members.bit_count(), is_local, offset))
+            is_signed, is_proved = self.votes.weigh_rival(offset, self._offset, self._start_rounds)
+            if is_local or (has_won and is_signed and max(vote_count, user_count) >= 2):
+                # Votes can be replayed, so they only shorten the wait of a whole neighborhood.
+                is_proved &= self._count_near(offset, schedules) == len(schedules)
+                rivals.append((members.bit_count(), is_local, offset, is_proved))
         if not rivals:
             return None
-        is_proved, _, is_local, offset = max(rivals)
+        _, is_local, offset, is_proved = max(rivals)
         target = statistics.median(c for c in candidates if self._is_near(c, offset))
         return target, is_local, is_proved
 

@@ -28,7 +28,7 @@ class SignedVotes:
     def __init__(self, own_slot: int, tolerance_rounds: float, epoch_round_count: int) -> None:
         self._own_slot, self._tolerance_rounds = own_slot, tolerance_rounds
         self._epoch_round_count = epoch_round_count
-        self.serial = 0  # of the own last vote. A new process starts at its last reserved round.
+        self.round_number = 0  # The ledger keeps it rising across restarts, and so the own serials.
         self._serials: dict[int, int] = {}  # the highest, by slot
         self._voter_slots: Collection[int] = ()
         self._is_sample = False
@@ -75,10 +75,9 @@ class SignedVotes:
         number = round(min(MAX_SCHEDULE_ROUND, max(-MAX_SCHEDULE_ROUND, now_rounds + offset)))
         key = self._find_open_key(self._own_slot, number, now_rounds, schedule_offset, 1)
         if key and self._sign:
-            # The schedule raises it after the loss of a disk.
-            self.serial = max(self.serial + 1, round(now_rounds + schedule_offset))
-            signature = self._sign(encode_vote(self._alliance_id, number, self.serial))
-            self._record_vote(key, Vote(self._own_slot, number, self.serial, signature), now_rounds)
+            serial = max(self._serials.get(self._own_slot, 0) + 1, self.round_number)
+            signature = self._sign(encode_vote(self._alliance_id, number, serial))
+            self._record_vote(key, Vote(self._own_slot, number, serial, signature), now_rounds)
         votes, self._unsent = tuple(self._unsent[-MAX_VOTE_COUNT:]), []
         return votes
 
