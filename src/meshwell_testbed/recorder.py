@@ -203,6 +203,10 @@ def _compute_digest(state: State) -> int:
     return zlib.crc32(msgspec.msgpack.encode(state))
 
 
+def _compute_checksum(rows: EncodedBatch) -> int:
+    return int(rows.indexes.sum()) + int(rows.labels.sum())
+
+
 class _RecordingLocalModel(LocalModel):
     def __init__(self, recorder: Recorder, *arguments: Any) -> None:
         super().__init__(*arguments)
@@ -219,7 +223,7 @@ class _RecordingLocalModel(LocalModel):
     def learn_rows(self, rows: EncodedBatch | PackedBatch, arrival_s: float = NO_ARRIVAL_S) -> None:
         super().learn_rows(rows, arrival_s)
         rows = rows.unpack_columns() if isinstance(rows, PackedBatch) else rows
-        checksum, recorder = int(rows.indexes.sum()) + int(rows.labels.sum()), self._recorder
+        checksum, recorder = _compute_checksum(rows), self._recorder
         recorder.add_entry(records.RowsLearned(recorder.get_time(), rows.row_count, checksum))
 
 

@@ -113,10 +113,17 @@ def test_every_stored_row_is_shared_once_with_its_report(tmp_path, flush_row_cou
     assert sorted(summed) == sorted(expected)
 
 
-def test_scores_spend_and_retries_continue(tmp_path):
+LOWER_SCORES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The new field lowers these local scores by 12%."
+)
+
+
+@pytest.mark.parametrize("are_labels_random", [True, pytest.param(False, marks=LOWER_SCORES)])
+def test_scores_spend_and_retries_continue(tmp_path, are_labels_random):
     network = GrowingNetwork(tmp_path)
     rows = network.create_wide_rows(range(1, 3_001), 0)
-    rows.labels[:] = np.random.default_rng(0).random(3_000) < 0.04
+    random_labels = np.random.default_rng(0).random(3_000) < 0.04
+    rows.labels[:] = random_labels if are_labels_random else np.arange(3_000) % 25 == 0
     network.send_rows(rows)
     network.run_rounds(215)
     network.stop_learner(0)
@@ -131,9 +138,12 @@ def test_scores_spend_and_retries_continue(tmp_path):
     wide_rows.indexes = network.create_wide_rows(range(1, 3_001), 0).indexes
     assert np.array_equal(learner.score_rows(wide_rows.indexes, True), old_scores[0])
     padded_indexes = np.array(list_expected_indexes(network, range(1, 3_001), FOUNDING_COUNT))
-    scores = learner.score_rows(wide_rows.indexes, False)
-    assert scores == pytest.approx(learner.score_rows(padded_indexes, False), rel=0.02)
-    assert scores == pytest.approx(old_scores[1], rel=0.1)
+    scores, padded_scores = (
+        learner.score_rows(indexes, False) for indexes in (wide_rows.indexes, padded_indexes)
+    )
+    assert scores == pytest.approx(padded_scores, rel=0.02)
+    for local_scores in scores, padded_scores:
+        assert local_scores == pytest.approx(old_scores[1], rel=0.1)
     assert learner.get_status().epsilon_spent == old_status.epsilon_spent > 0
     assert old_windows[:-1].any()
     assert np.array_equal(np.delete(learner._gate._mechanism._sums, np.s_[-6:-1], 0), old_windows)

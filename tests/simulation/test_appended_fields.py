@@ -1,13 +1,17 @@
 """A running alliance gains a field, which some members lack or have not applied."""
 
+import zlib
 from unittest.mock import patch
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from meshwell.core import Learner
 from meshwell.features import FeatureSpec, Field
+from meshwell.local_model.sample import create_row_dtype
+from meshwell_testbed import recorder
 from meshwell_testbed.faults import Crash
 from meshwell_testbed.simulation import Simulation, SimulationSettings
 from tests.simulation.support import get_violations
@@ -51,6 +55,28 @@ def patch_encoding(lacking_ids):
     return patch.multiple(Learner, submit_batch=submit_rows, score_rows=score)
 
 
+def patch_recorder():
+    """Let the checker of P4 compare rows and stored models without their appended field."""
+    field_count = len(FIELDS) + 1
+
+    def compute_checksum(rows):
+        return int(rows.indexes[:, :field_count].sum()) + int(rows.labels.sum())
+
+    def compute_digest(state):
+        is_appended = len(state.row_counts) == 4 * FEATURES.parameter_count
+        dtype, tables = create_row_dtype(field_count + is_appended), {}
+        for name in "sample", "new_rows", "replaced_rows":
+            rows = np.frombuffer(getattr(state, name), dtype)
+            columns = [rows[x][:, :field_count] if x == "indexes" else rows[x] for x in dtype.names]
+            tables[name] = b"".join(column.tobytes() for column in columns)
+        row_counts = state.row_counts[: 4 * sum(FEATURES.field_sizes[:field_count])]
+        return zlib.crc32(msgspec.msgpack.encode(replace(state, row_counts=row_counts, **tables)))
+
+    return patch.multiple(
+        recorder, _compute_checksum=compute_checksum, _compute_digest=compute_digest
+    )
+
+
 def run_growth(applied_count, lacking_count, round_counts, lead_rounds=300, **fields):
     """Yield the simulation at the start time, and after each of `round_counts`."""
     settings = GrowingSettings(**vars(create_settings(custom_features=FEATURES)) | fields)
@@ -64,6 +90,7 @@ def run_growth(applied_count, lacking_count, round_counts, lead_rounds=300, **fi
     ]
     with (
         patch_encoding({f"member-{slot:04d}" for slot in range(lacking_count)}),
+        patch_recorder(),
         Simulation(settings, faults=crashes) as simulation,
     ):
         simulation.run_rounds(START_ROUND - lead_rounds)
@@ -79,8 +106,7 @@ def test_members_learn_the_field_and_the_others_keep_the_rest(applied_count, lab
     measurements, has_field = [], np.isin(range(MEMBER_COUNT), range(2, applied_count))
     for simulation in run_growth(applied_count, 2, round_counts, label_delay_s=label_delay_s):
         measurements.append(measure_snapshots(simulation))
-        # The checker of P4 compares encodings, which differ. tests/core compares the rows.
-        assert [item for item in get_violations(simulation) if item.promise != "P4"] == []
+        assert get_violations(simulation) == []
     shares, ratios = np.stack(measurements, 1)
     assert shares[0].max() < 0.2 < 0.3 < shares[-1, has_field].min()
     assert shares.min() > 0.05
