@@ -131,6 +131,10 @@ A large member's live filter sees every row, and a refit only a sample. At 1,500
 | Queued batches are added as one | None measurable: 69 to 65 us per round |
 | A file that outpaces the refits is fitted after each growth by a quarter | Under 20 refits for 100 batches |
 
+Forty real learners at 1,500 rows/s, half of them with each design, spent 601 and 610 us per round in the old local model and 358 and 362 in this one, over their first 300 rounds
+(two runs, thread CPU time). That is 0.60, where the aim was 0.5. Refits take 160 us of it, merges 85 and new rows 100. A replay of 3,000 rounds took 0.48 to 0.53 of the time.
+A queue of 32 batches, with a higher limit on the snapshot's change while rows are filtered, gave 0.58 and cost 0.04% of loss, so it was left out.
+
 The status's second blend still takes 3 ms of each refit. Computing it on demand would hold 3 MB of forecasts, and run on the event loop.
 
 ## Result
