@@ -105,20 +105,15 @@ def test_replay_matches_its_twin(seed):
     np.testing.assert_allclose(forecasts, expected_forecasts, atol=0.01)
 
 
-@pytest.mark.parametrize("initial_balance", [np.inf, 0])
 @pytest.mark.parametrize("min_error", [0, 0.3])
-def test_filter_matches_its_twin(min_error, initial_balance):
+def test_filter_matches_its_twin(min_error):
     rng = np.random.default_rng(0)
     indexes, codes = create_columns(rng, 200).T.copy(), rng.integers(5, size=200, dtype=np.uint8)
     snapshot, weights, variances = rng.random((3, 30), np.float32)
     weights[0], evidence, drop_count = -3, np.zeros(30), 0
     means, twin_variances, skipped_error = np.float64(weights), np.float64(variances), 0
-    is_used, balance = codes < (2 if initial_balance else 4), initial_balance
-    for row, label in zip(indexes[is_used], codes[is_used] % 2, strict=True):
-        if label == 0 and balance <= 0:
-            continue
+    for row, label in zip(indexes[codes < 2], codes[codes < 2], strict=True):
         probability = expit((snapshot + means)[row].sum())
-        balance += label - probability
         merchant, row_count = row[-1], 1
         evidence[merchant] = max(0, evidence[merchant] + 0.75 * probability + label * np.log(0.25))
         if evidence[merchant] > 0.5:
@@ -132,10 +127,10 @@ def test_filter_matches_its_twin(min_error, initial_balance):
         gains = twin_variances[row] / (1 + curvature * twin_variances[row].sum())
         means[row] += gains * row_count * (label - probability)
         twin_variances[row] *= 1 - gains * curvature
-    arguments = indexes, codes, snapshot, weights, variances, min_error, (0, initial_balance)
+    arguments = indexes, codes, snapshot, weights, variances, min_error, 0
     arguments += np.zeros(30, np.float32), (indexes.shape[1] - 1, np.log(0.25), 0.75, 0.5, 1)
     assert drop_count > 0
-    assert _local_model.filter_rows(*arguments) == pytest.approx((skipped_error, balance), abs=1e-4)
+    assert _local_model.filter_rows(*arguments) == pytest.approx(skipped_error, abs=1e-4)
     np.testing.assert_allclose([weights, variances], [means, twin_variances], atol=1e-4)
 
 

@@ -17,8 +17,8 @@ def pack_rows(
     /,
 ) -> bytes: ...
 
-# One step of a diagonal Kalman filter for each row. Legitimate rows with a probability below
-# `min_error` share one step per `min_error` of their sum. Returns the next `errors`.
+# One step of a diagonal Kalman filter for each labelled row. Legitimate rows with a probability
+# below `min_error` share one step per `min_error` of their sum. Returns the next sum.
 def filter_rows(
     indexes: IndexArray | bytes,
     labels: ByteArray | bytes,
@@ -26,13 +26,11 @@ def filter_rows(
     weights: Float32Array,  # which are added to the snapshot
     variances: Float32Array,
     min_error: float,
-    # That sum, and the frauds minus the expected ones. A row counts as legitimate only while this
-    # balance is positive. If it is infinite, only labelled rows count.
-    errors: tuple[float, float],
+    skipped_error: float,  # that sum
     drop_evidence: Float32Array,  # by parameter, the log likelihood ratio of a drop of its rate
     drop_test: tuple[int, float, float, float, float],  # the field (0 for none), and DROP_TEST
     /,
-) -> tuple[float, float]: ...
+) -> float: ...
 
 # Two passes of eight diagonal Kalman filters, which are the last axis of the last three arrays.
 # local_model/replay.py describes the rest. This function releases the GIL.
