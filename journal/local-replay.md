@@ -137,6 +137,15 @@ A queue of 32 batches, with a higher limit on the snapshot's change while rows a
 
 The status's second blend still takes 3 ms of each refit. Computing it on demand would hold 3 MB of forecasts, and run on the event loop.
 
+## Frauds without their offsetting rows
+
+The live filter stepped on each report, and only later transactions stepped back. A week's reports in batches of ten made all scores 1.65 times too high until the next refit, and a backfill 139 times.
+Every test of a file had used one batch, and the benchmarks' reports came amid transactions. Labelled frauds without other rows gave up to 89 times.
+
+A lower limit for a refit would only shorten the error. Such frauds now move each merchant by log((1 + v c) / (1 + v n s)), for its variance v, its count c among the n frauds since the fit, and its
+expected share s. That keeps the level for any n and any batching. It costs 0.21% of loss with reports on the tuning set, where the product is now at +0.12%, 25 and 8.4%. A variance factor of 5 instead of 2 gained nothing.
+Frauds that are most of the new rows also cause a refit, after each growth by a quarter. Labelled frauds that come singly between live batches still look like a rise of the rate until the next refit.
+
 ## Result
 
 Family seeds 30 to 37 with 12 members and uneven seed 30 with 24 were not tuned on. The 103 members were replayed as in `benchmarks.local_alternatives`, with holdouts of 8,000 rows.
@@ -144,12 +153,13 @@ Both designs are compared with the best of the snapshot, the old design alone an
 
 | | Prompt labels: old | Product | Reports after 20 s: old | Product |
 | --- | --- | --- | --- | --- |
-| Mean excess | -0.01% | -0.16% | +0.42% | +0.14% |
-| Members over 1% behind | 7 | 6 | 21 | 17 |
+| Mean excess | -0.01% | -0.16% | +0.42% | +0.23% |
+| Members over 1% behind | 7 | 6 | 21 | 20 |
 | Over 2% | 3 | 2 | 9 | 7 |
 | Worst | 5.2% | 3.7% | 9.0% | **9.9%** |
 
 The three worst with reports have 3 to 7 frauds and a snapshot that is two to four times too high, which the floor for incomplete reports follows. The aim of 99% within 1% is missed.
+On the compromised terminals of `benchmarks.card_history 11 12`, **average precision fell** from 0.377 and 0.420 to 0.326 and 0.360, and with the trees from 0.627 and 0.635 to 0.609 and 0.619.
 
 For the main job, a learner without noise on the rows of 100 members stood in for the snapshot (seeds 70 and 71, 24 members, 3,000 rounds). The mean excess over it fell from 0.65% to 0.40%, and the
 worst from 1.1% to 0.7%. `benchmarks.local_long_history 1 2 3 4` gives 0.624, 0.640, 0.739 and 0.630.
