@@ -55,7 +55,10 @@ def send_bulk_load(member, prefix, bodies, producer_count, kind):
 
 
 def measure_latencies_ms(member, producer_id, kind, stop):
-    """Send small batches in order as `producer_id`, or without one concurrent single-row scores."""
+    """Send small batches in order as `producer_id`, or without one concurrent single-row scores.
+
+    Return each request's due time and latency.
+    """
     gc.disable()  # A full collection in this process would count as the learner's latency.
     client, futures = member.create_client(TIMEOUT_S), []
     columns = WORKLOAD.generate_batch(0, 0.0, 1, np.random.default_rng(0))
@@ -68,14 +71,14 @@ def measure_latencies_ms(member, producer_id, kind, stop):
             put_until_accepted(client, producer_id, sequence, body, kind)
         else:
             client.score(row)
-        return 1_000 * (time.time() - due_s)
+        return due_s, 1_000 * (time.time() - due_s)
 
     with ThreadPoolExecutor(1 if producer_id else SCORE_THREAD_COUNT) as executor:
         while not stop.is_set():
             due_s = start_s + len(futures) * (BATCH_INTERVAL_S if producer_id else SCORE_INTERVAL_S)
             time.sleep(max(0, due_s - time.time()))
             futures.append(executor.submit(send_request, len(futures), due_s))
-    return [future.result() for future in futures]
+    return np.array([future.result() for future in futures])
 
 
 @click.command(context_settings={"show_default": True})
@@ -112,7 +115,8 @@ def main(producer_count, batch_count, row_count, kind, age_days):
             finally:
                 stop.set()
             rate = batch_count * row_count / (time.time() - start_s)
-            quantiles = [np.quantile(item.result(), [0.5, 0.99, 1]) for item in results]
+            tables = [item.result() for item in results]
+            quantiles = [np.quantile(x[x[:, 0] >= start_s, 1], [0.5, 0.99, 1]) for x in tables]
             cells = [", ".join(f"{value:.1f}" for value in item) for item in quantiles]
             print(f"| {phase} | {rate:,.0f} | {' | '.join(cells)} |")
 
