@@ -51,7 +51,7 @@ A learner has several threads, so its shares can overlap.
 - **Its slow requests wait for the disk, all at once.** The slowest 1% of the acknowledgements are spread evenly: 5% of the learners have 7 to 9% of them. On the busy host, 98% fall in 28 seconds,
   in which 86% of the learners are blocked, against 9% otherwise. A wrong guess: that 14,400 writes/s were the device's limit, and that the learners' merges coincided. The quiet host
   took more writes with a p99 of 8 ms, so most of that tail was the host's. There, 69% of the slowest fall in 30 seconds, with nine times the usual blocking, and the worst 10 s, at 449 s, have a p99 of 62 ms.
-  What coincides then is not traced.
+  The likely cause is [the ledgers' files](row-path-costs.md#why-all-learners-blocked-at-once).
 - **With 1,000 learners, the tail moves to a few of them.** 5% of the learners have nearly all of the slowest acknowledgements. Why those is not traced.
 - **With 1,300, the overlay collapses.** Learners open four times as many links, and a quarter of their CPU time goes to TLS. The guess was that late frames close links, but [slow syncs](overlay-collapse.md) reproduce it, and a lack of CPU time does not.
   No promise broke, but the snapshot learned nothing.
