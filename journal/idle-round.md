@@ -87,7 +87,15 @@ Work that is done once per cycle is about half of a round, so the cycle's length
 
 A longer cycle changes the stored exposures and cycle numbers, and the interval of admissions in the privacy proof. `experiments/idle-round/period.patch` avoids all of that. The cycle stays the unit of
 time and of admission. Windows close and are averaged in even cycles, and odd ones update, vote, merge, plan and publish. In one run, it took **0.76** of the same tree's time without rows, and **0.88** with them: 0.83 and 0.90
-of 0.5.0's. The patch's own gain share at this size is not in the table.
+of 0.5.0's. In the simulation above it has 0.9743 and 0.9610, which is below the prototypes. Half of its rows are summed before the update, which may be the cause.
+
+The main job ran with an early build of the patch, on four hosts of 8 cores, once per seed. No promise broke.
+
+| Seeds 70, 71, 72 | With the period | Without, at `2816430a` |
+| --- | --- | --- |
+| Gain share | 0.9302, 0.9640, 0.9396 | 0.9357, 0.9592, 0.9412 |
+| Peak disagreement | 0.21, 0.18, 0.13 | 0.32, 0.23, 0.10 |
+| CPU per round, ms; the second column had other hosts and an older path for rows | 3.83, 3.94, 4.12 | 4.38, 4.37, 4.26 |
 
 The patch adapts the tests that count closings, batches or updates per cycle. It ran against `tests/learning` without the test of undone steps on many seeds, 88% of `tests/core`, and 89% of the formats, attacks, accuracy, heals, floods,
 minorities and false states. These still fail:

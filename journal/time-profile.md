@@ -65,6 +65,21 @@ A learner has several threads, so its shares can overlap.
 
 Not run: 1,500 or 2,000 learners, since 1,300 already used 51 GB, and 5,000 on many machines.
 
+## What stands between a round and half of release 0.5.0's
+
+[Side by side](idle-round.md) at `6c6d6e3e`, a round with 1,500 rows/s took 3.2 ms, and 0.5.0's took 3.1 to 3.2. Half is therefore 1.6 ms, and a learner without any rows already takes 1.7.
+
+| Part | ms | What could lower it |
+| --- | --- | --- |
+| Requests, the log, the gate and the local model | 1.5 | [Their own path](request-path.md) |
+| Stages that run once per cycle, with the snapshot's write | 0.7 | A [period of two cycles](idle-round.md#a-period-of-two-cycles-not-kept) saves 0.4 with its fewer steps of averaging, but still fails tests |
+| Python of the frames and the core | 0.4 | Only native links and a native round, which would move the protocol out of Python |
+| The averaging, the settings' poll and the ledger's writes | 0.2 | Little |
+| System calls, TLS and the wake-up | 0.4 | Fewer links: four save 0.1, and weaken the limits on dishonest members |
+
+The cost is that of each process's own objects, which are cold after 200 ms, so changes that leave the number of executed lines equal gain nothing. By calculation, the period and a halved path for rows
+give 0.65 of 0.5.0's time. Half also needs the third row to be native.
+
 ## Comparing designs at full size
 
 One run on a shared machine cannot separate two designs that differ by 0.005. The question for more machines: over three seeds, each on four hosts of 8 cores, how far are certified versions from the merge? [certified-versions.md](certified-versions.md) has the answer. The question is asked again for each revision of that design, on new seeds.
