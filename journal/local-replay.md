@@ -144,7 +144,8 @@ Every test of a file had used one batch, and the benchmarks' reports came amid t
 
 A lower limit for a refit would only shorten the error. Such frauds now move each merchant by log((1 + v c) / (1 + v n s)), for its variance v, its count c among the n frauds since the fit, and its
 expected share s. That keeps the level for any n and any batching. It costs 0.21% of loss with reports on the tuning set, where the product is now at +0.12%, 25 and 8.4%. A variance factor of 5 instead of 2 gained nothing.
-Frauds that are most of the new rows also cause a refit, after each growth by a quarter. Labelled frauds that come singly between live batches still look like a rise of the rate until the next refit.
+Frauds that are most of the new rows also cause a refit, after each growth by a quarter. So does a run of 32. Legitimate rows that precede their frauds lower the level meanwhile, to 0.34 in a test, where the old design had 0.54. Filtering those frauds overshot to 1.76.
+Labelled frauds that come singly between live batches still look like a rise of the rate until the next refit.
 
 ## Result
 

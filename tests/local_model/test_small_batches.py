@@ -55,3 +55,26 @@ def test_reports_at_one_terminal_raise_only_it_before_a_refit():
         member.send_batch(batch, NOW_S)
     assert member.measure_terminal_factor() > 3
     assert member.measure_quality().level == pytest.approx(level, rel=0.1)
+
+
+def send_legitimate_rows_first():
+    """Return the levels after the legitimate rows, and after their frauds."""
+    member, rows, levels = Member().send_rows(ROWS), create_history(60_000, NOW_S, seed=7), []
+    for label, row_count in (0, 500), (1, 10):
+        part = rows.select_rows(rows.labels == label)
+        for start in range(0, part.row_count, row_count):
+            member.send_batch(part.select_rows(slice(start, start + row_count)), NOW_S + 60_000)
+        member.model.advance_rounds(7, member.snapshot)
+        if task := member.model.create_refit_task(member.snapshot):
+            task()()
+        levels.append(member.measure_quality().level)
+    return levels
+
+
+def test_frauds_that_follow_their_legitimate_rows_restore_the_level():
+    assert 0.7 < send_legitimate_rows_first()[1] < 1.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like a fall of the rate")
+def test_legitimate_rows_that_precede_their_frauds_keep_the_level():
+    assert send_legitimate_rows_first()[0] > 0.7
