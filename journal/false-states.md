@@ -31,12 +31,16 @@ of 0.27, and one then claims three times its information. The table has the lowe
   strong fields, and nobody would then adopt from the survivor.
 - **A timeout** of 24 cycles keeps a true, sudden change from splitting the alliance.
 
-## Two liars
+## Two liars (open)
 
-The checks lapsed as soon as two neighbors led a learner that had missed cycles. After an outage of six members, two of them could so negate everyone's weights.
-A leading minority must now also be plausible against the state from before the recovery, so that several plausible steps do not add up. An honest pair
+The checks lapse as soon as two neighbors lead a learner that has missed cycles. After an outage of six members, two of them can so negate everyone's weights.
+With `experiments/false-states/separation_bound.patch`, a leading minority must also be plausible against the state from before the recovery, so that several plausible steps do not add up. An honest pair
 that has trained alone must still pass, so the limits on the rate and the spread grow by `sqrt(1 + cycles / 8)` with the separation, and that on the slope by `sqrt(1 + cycles / time scale)`.
 The 8 was not tuned. After a separation of hours, only the limit on impossible states remains, as before. The bound comes from [certified versions](certified-versions.md).
+
+It stopped the liars, and **broke an ordinary fault, so it was removed.** Five of seven real learners stopped for 80 s, while fraud moved to another entry mode. They then refused the model of the two that had stayed
+for about 50 s, and took back 22% of what those had learned. Without the bound they adopt it within 10 s. By its state, an honest pair that has seen a reversal looks like two liars that negate the weights, so no limit on the distance serves both.
+Only the returning members' own rows could tell them apart, and the next section has the attempt at that.
 
 ## Wrong guess: test the adopted state with the next sums
 

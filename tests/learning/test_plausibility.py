@@ -26,15 +26,3 @@ def test_state_may_unlearn_only_uncertain_weights(indexes, size, variance, expec
         model.state.log_variances[1:-1] = np.log(variance)
     part = other.state.decode_part(other.state.encode_part())
     assert assess_part(SETTINGS, FIELD_SIZES, rule, part) is expected
-
-
-@pytest.mark.parametrize(
-    ("cycle_count", "expected"), [(0, Plausibility.WRONG_RATE), (100, Plausibility.PLAUSIBLE)]
-)
-def test_limit_on_the_change_of_the_rate_grows_with_the_separation(cycle_count, expected):
-    rule = InformationFilter(SETTINGS, FIELD_SIZES)
-    rule.state.log_variances[0] = -7
-    old_part = rule.state.decode_part(rule.state.encode_part())
-    rule.state.weights[0] += 2.5
-    part = rule.state.decode_part(rule.state.encode_part())
-    assert assess_part(SETTINGS, FIELD_SIZES, rule, part, old_part, cycle_count) is expected

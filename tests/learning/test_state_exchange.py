@@ -318,19 +318,11 @@ def test_invalid_information_is_refused(value):
         decode_vote(state, encode_vote(np.array([1, value, 1]), state.encode_part()))
 
 
-def test_minority_of_leading_neighbors_cannot_add_up_plausible_steps():
-    def assess_part(part, old_part=None, cycle_count=0):
-        weight = part.codes[0, 1] / 2_048
-        old_weight = member.weight if old_part is None else old_part.codes[0, 1] / 2_048
-        cycle_counts.append(cycle_count)
-        return Plausibility.PLAUSIBLE if weight > old_weight - 0.5 else Plausibility.WRONG_WEIGHTS
-
-    member, cycle_counts = Member(), []
-    member.exchange._assess_part = assess_part
-    for _ in range(100):
-        member.run_cycle([], reachable_count=2, gain=0)
-    for step in range(1, 6):
-        liars = [(OWN_WEIGHT - 0.4 * step, 3**step)] * 2
-        member.run_cycle(liars + [(OWN_WEIGHT, 1)] * 4)
-        assert member.weight == pytest.approx(OWN_WEIGHT - 0.4, abs=0.01)
-    assert 100 < max(cycle_counts) < 110
+@pytest.mark.parametrize("leader_count", [2, 3, 4])
+def test_returning_majority_adopts_any_possible_change_from_those_that_stayed(leader_count):
+    member = Member()
+    member.plausibility = Plausibility.WRONG_WEIGHTS  # as after a reversal of the fraud patterns
+    member.cycle += 300
+    member.run_cycle([], reachable_count=2, gain=0)
+    member.run_cycle([(-OWN_WEIGHT, 9)] * leader_count + [(OWN_WEIGHT, 1)] * (6 - leader_count))
+    assert member.weight == pytest.approx(-OWN_WEIGHT, abs=0.01)

@@ -79,8 +79,11 @@ def test_no_honest_member_adopts_an_implausible_state(monkeypatch, attack_name, 
         assert trace[-1] > 0.25
 
 
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/false-states.md")
+
+
 @pytest.mark.parametrize("situation", ["all return", "most return"])
-@pytest.mark.parametrize("attack_name", ["inverted", "erased"])
+@pytest.mark.parametrize("attack_name", [pytest.param("inverted", marks=OPEN_BUG), "erased"])
 def test_two_liars_cannot_undo_the_model_after_an_outage(monkeypatch, attack_name, situation):
     for trace in trace_gain_shares(monkeypatch, attack_name, SITUATIONS[situation], liar_count=2):
         assert (np.maximum.accumulate(trace) - trace).max() < 0.1

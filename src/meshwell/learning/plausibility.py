@@ -19,7 +19,6 @@ DEVIATION_COUNT = 4.0
 MEAN_LOGIT_MARGIN = 0.5  # The intercept's variance leaves out the errors of the other weights.
 # A state may undo this share of what the learner has learned, or this many of its deviations.
 MAX_UNLEARNED_SHARE, MAX_UNLEARNED_DEVIATIONS = 0.5, 2.0
-DOUBLING_CYCLE_COUNT = 8  # of the limits' squares, which grow as those of a random walk
 
 
 class Plausibility(enum.IntEnum):
@@ -30,20 +29,9 @@ class Plausibility(enum.IntEnum):
 
 
 def assess_part(
-    settings: ScheduleSettings,
-    sizes: Sequence[int],
-    rule: InformationFilter,
-    part: StatePart,
-    old_part: StatePart | None = None,
-    cycle_count: float = 0,
+    settings: ScheduleSettings, sizes: Sequence[int], rule: InformationFilter, part: StatePart
 ) -> Plausibility:
-    """Compare the unscaled snapshot that `part` would give with that of `rule`.
-
-    A whole `old_part` replaces the state of `rule`. The limits allow for `cycle_count` more cycles.
-    """
-    if old_part is not None:
-        rule = InformationFilter(settings, sizes)
-        rule.state.merge_parts([old_part], 1, has_vote=False)
+    """Compare the unscaled snapshot that `part` would give with that of `rule`."""
     state, fields, other = rule.state, Fields(sizes), InformationFilter(settings, sizes)
     if len(part.columns) < state.parameter_count + EXTRA_COLUMN_COUNT:
         other.state.merge_parts([state.decode_part(state.encode_part())], 1, has_vote=False)
@@ -57,7 +45,6 @@ def assess_part(
         return Plausibility.IMPOSSIBLE
     variances = np.exp(state.log_variances) + fields.expand_values(fields.drift_variances)
     max_shift = DEVIATION_COUNT * math.sqrt(variances[state.intercept_index]) + MEAN_LOGIT_MARGIN
-    max_shift *= math.sqrt(growth := 1 + cycle_count / DOUBLING_CYCLE_COUNT)
     if abs(logit - own_logit) > max_shift:
         return Plausibility.WRONG_RATE
     # If the own model is right and the fields are independent, the other's excess log loss per
@@ -67,7 +54,7 @@ def assess_part(
     shifts = np.log(fields.sum_values(shares * np.exp(changes.clip(-30, 30))))
     loss = (shifts - fields.sum_values(shares * changes))[1:-1].sum()
     expected_loss = fields.sum_values(shares * variances)[1:-1].sum() / 2
-    if abs(shifts.sum()) > max_shift or loss > growth * DEVIATION_COUNT * expected_loss:
+    if abs(shifts.sum()) > max_shift or loss > DEVIATION_COUNT * expected_loss:
         return Plausibility.WRONG_WEIGHTS
     # A better informed state keeps what this one has learned, so the slope between them is about 1.
     weights = np.append(own_snapshot, 0)
@@ -75,6 +62,6 @@ def assess_part(
     direction = shares * weights
     deviation = math.sqrt(np.square(direction) @ variances)
     limit = max(MAX_UNLEARNED_SHARE * direction @ weights, MAX_UNLEARNED_DEVIATIONS * deviation)
-    if direction @ changes < -limit * math.sqrt(1 + cycle_count / rule.time_scale_cycles):
+    if direction @ changes < -limit:
         return Plausibility.WRONG_WEIGHTS
     return Plausibility.PLAUSIBLE
