@@ -163,3 +163,29 @@ def test_falling_scale_does_not_take_the_snapshot_back():
         rule.staleness.update_scale(epoch * test_staleness.DELAY_CYCLES // 3 + 1)
         published_weights.append(rule.compute_snapshot()[1])
     assert published_weights[-1] > max(published_weights) / 4
+
+
+@mark_open("staggered-windows")
+@pytest.mark.parametrize("value_count", [2, 4, 24])
+@pytest.mark.parametrize("fraud_ratio", [0.6, 1.5])
+def test_equal_sums_of_all_values_do_not_take_the_snapshot_back(value_count, fraud_ratio):
+    """Each value's window has `fraud_ratio` times its predicted frauds, as in seed 42500019."""
+    window_cycles, predicted_count, history = 32, 5, ContentHistory()
+    rule = InformationFilter(ScheduleSettings(0.2, 3_000, BASE_RATE), (1, value_count, 200))
+    rule.set_declared_snr(100)
+    rule.state.log_variances[0] = -6
+    rule.plan_cycle(0)
+    rule.planner.couplings[:] = 1 / window_cycles
+    sums = np.float32([[predicted_count * (1 - fraud_ratio)], [predicted_count], [1]])
+    previous_logits = None
+    for cycle in range(2 * window_cycles):
+        rule.windows.end_cycle()
+        windows = rule.windows.close_windows(cycle)
+        windows = windows.select_windows(windows.is_due & (windows.field_indexes == 1))
+        if cycle >= window_cycles and len(windows.indexes):  # The first windows are shorter.
+            rule.end_cycle(windows, AllianceSums(*sums.repeat(len(windows.indexes), 1), 1.0))
+        logits = tuple(rule.compute_snapshot()[1 : 1 + value_count].tolist())
+        if logits != previous_logits:
+            assert history.add_snapshot(SnapshotServed(cycle, cycle, logits)) is None
+        previous_logits = logits
+    assert min(np.multiply(logits, np.sign(fraud_ratio - 1))) > 0.2
