@@ -32,7 +32,9 @@ The faults only chose the noise. Without them the four steps are -0.335, -0.156,
 | `test_backlog_of_two_members_at_four_times_their_declared_rates_is_learned`, at least 0.141 | passes | 0.131 |
 | `test_reports_that_pause_for_eight_hours_each_night_do_no_harm` | expected failure | passes |
 
-The other tests of `tests/learning` keep their results. Four of `tests/simulation` failed with the patch, and were not traced.
+The other tests of `tests/learning` keep their results. Four of the 488 in `tests/simulation` failed with the patch, and were not traced: two liars after all return
+(`inverted` loses 1.27 gain share, and `erased` ends at 0.234 for a limit of 0.25), a corrected label delay (0.605 for 0.6), and seed 4 of `test_rollbacks.py`.
+Those runs precede `c97f49d`. Since it, and without the patch, `inverted` is an expected failure and the other three pass.
 
 **Not adopted.** It moves the windows of nearly every run, and whether those failures are chance or a cost is unknown. That needs each measurement on many seeds.
 It is also partial: values with different window lengths still close apart.
