@@ -65,6 +65,44 @@ A learner has several threads, so its shares can overlap.
 
 Not run: 1,500 or 2,000 learners, since 1,300 already used 51 GB, and 5,000 on many machines.
 
+## After the work on the round, the row path and the refit
+
+The same command with `--seed 0` at `c97f49d7`, one run on another machine of that size, whose host took 2% of the cores' time. The machines differ, so the columns do not show a gain by themselves.
+
+| Main job | `22a27040` | `c97f49d7` |
+| --- | --- | --- |
+| The command; its paced rounds, s | 897; 600 | 818; 600 |
+| CPU per round, ms | 3.38 | 3.13 |
+| Machine time of the rounds; its limit, s | 190; 36 | **176; 36** |
+| Started | 8.5, 10.7, 11.4 | 9.2, 13.1, 14.0 |
+| Active | 57.4, 57.4, 57.5 | 55.9, 56.0, 56.1 |
+| Last batch acknowledged | 657.0, 657.1, 657.1 | 655.5, 655.6, 655.6 |
+| Stopped | 692, 692, 693 | 691, 692, 692 |
+| Acknowledgement: median; slowest 1%, ms | 2.6; 8.0 | 2.7; **38** |
+| Score: median; slowest 1%, ms | 1.2; 2.7 | 1.4; 3.9 |
+| A learner is on a core; waits for one; is blocked; is idle | 1.7; 0.1; 0.3; 98% | 1.6; 0.2; 0.7; 98% |
+| Its CPU time: interpreter; NumPy; own native code; other libraries | 45; 12; 11; 11% | 48; 7; 11; 11% |
+| TLS; the kernel's network code; disk code; page faults; other | 2; 4; 6; 3; 5% | 3; 4; 7; 3; 6% |
+| All cores: learners; test bed and kernel threads; idle | 31; 7; 62% | 30; 6; 64% |
+| Disk: writes/s; MB/s | 15,300; 91 | 15,300; 82 |
+
+There is still no tail of learners. 99% of the slowest acknowledgements fall in 29 seconds, in which 10% of the learners are blocked, against 0.3% otherwise. Whether the host or the learners' own writes cause those is not traced.
+
+Alternately with 0.5.0 on one machine, `--members 1000 --rounds 300 --seed 73`:
+
+| Three runs each | 0.5.0 | `60eab0c0` |
+| --- | --- | --- |
+| CPU per round, ms | 5.18; 4.36; 4.08 | 4.60; 4.63; 4.48 |
+| Rows shared | 42; 78; 10% | 100; 100; 99.98% |
+| Gain share | 0.02; 0.74; 0.34 | 0.76; 0.73; 0.78 |
+| Rounds on time | 62; 99; 99% | 96; 96; 97% |
+| Acknowledgement p99, s | 24; 1.8; 12 | 7.7; 12; 4.1 |
+| Score p99, ms | 22,123; 26; 31 | 702; 703; 224 |
+| Sent per round, kB | 25; 23; 20 | 28; 27; 29 |
+| Peak disagreement | 0.52; 0.17; 0.24 | 0.34; 0.37; 0.19 |
+
+**The round is no cheaper than 0.5.0's:** the ratio of the medians is 1.05. 0.5.0 skips the sums of the rows that it loses, which favors it somewhat. The savings paid for the join, the later instants, the mutes and the quality report.
+
 ## What stands between a round and half of release 0.5.0's
 
 [Side by side](idle-round.md) at `6c6d6e3e`, a round with 1,500 rows/s took 3.2 ms, and 0.5.0's took 3.1 to 3.2. Half is therefore 1.6 ms, and a learner without any rows already takes 1.7.
