@@ -31,9 +31,8 @@ Without the second and third change, the whole run took 475 s: 10 s to read, 393
 of which the simulation had about 780. With them, while other programs shared the cores, the simulation still took 1.7 ms per member and round, and the run was stopped at 80%.
 
 Rounds are in lockstep, so on eight cores the critical path is two members per round: 122 s at 1.33 ms, and 156 s at 1.7. Reading and two waves of local models add about 35 s.
-
-Measured once on eight cores of a busy host, the file took **256 s**, so the aim is missed. That run, too, reports snapshots that go back.
-So the estimate is 160 to 190 s. It was not measured. Each peer's file is one member, so up to eight files need half of the simulation's time.
+So the estimate was 160 to 190 s. Measured once on eight cores of a busy host, the file took **256 s**, so the aim is missed. That run, too, reports snapshots that go back.
+Each peer's file is one member, so up to eight files need half of the simulation's time.
 
 Not built: a simulation without the recorder and the checkers, which would save about a third but hide violations, and fewer rounds, which [change the answer](backtest-clock.md).
 The complete run ended with violations of P5, as other files with compromised terminals do.
