@@ -103,6 +103,9 @@ Alternately with 0.5.0 on one machine, `--members 1000 --rounds 300 --seed 73`:
 
 **The round is no cheaper than 0.5.0's:** the ratio of the medians is 1.05. 0.5.0 skips the sums of the rows that it loses, which favors it somewhat. The savings paid for the join, the later instants, the mutes and the quality report.
 
+At `86fa2d39` with `--seed 74`, 1,500 learners still collapse: gain shares of 0.27 and -0.01, 100% and 75% of the rows shared, and 0 and 43 violations. The first was a snapshot that went back by 0.11.
+That record was not kept, and the cause is not traced. 2,000 learners took 96 GiB and reached round 300, but the run was ended before its evaluation.
+
 ## What stands between a round and half of release 0.5.0's
 
 [Side by side](idle-round.md) at `6c6d6e3e`, a round with 1,500 rows/s took 3.2 ms, and 0.5.0's took 3.1 to 3.2. Half is therefore 1.6 ms, and a learner without any rows already takes 1.7.
