@@ -470,6 +470,14 @@ def test_frauds_from_another_export_may_precede_a_labelled_feed(tmp_path, kind):
     assert_equal_scores(logits, compute_logits(tmp_path / "feed", feeds))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/report-join.md")
+def test_frauds_from_another_export_may_follow_a_labelled_feed_as_transactions(tmp_path):
+    feeds = [(earlier := create_history()[0], RowKind.LABELLED)]
+    frauds = create_other_export(select_rows(earlier, earlier["is_fraud"] > 0), "entry_mode")
+    logits = compute_logits(tmp_path / "both", [*feeds, (frauds, RowKind.TRANSACTIONS)])
+    assert_equal_scores(logits, compute_logits(tmp_path / "feed", feeds))
+
+
 @pytest.mark.parametrize("difference", ["device_score", "values", "cards"])
 @pytest.mark.parametrize("label", [0, 1])
 def test_resend_of_the_rows_with_one_label_does_not_reveal_it(tmp_path, difference, label):
