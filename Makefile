@@ -19,7 +19,7 @@ test-lowest: install
 		$$(sed -En '/^dependencies/,/^]/s/"(.*)>=(.*)",/\1==\2/p' pyproject.toml)
 	build/lowest/bin/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
 
-# Replaces the samples of the unreleased formats; see docs/formats.md.
+# Replaces the samples of the unreleased formats; see docs/reference/formats.md.
 samples: install
 	$(BIN)/python -m tests.formats.generate
 

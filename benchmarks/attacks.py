@@ -1,4 +1,4 @@
-"""Measure attacks against one shared control. Prints the table of docs/dishonest-members.md.
+"""Measure attacks against one shared control, for the table in docs/concepts/dishonest-members.md.
 
 `meshwell simulate --attack` measures one attack, and runs a control of its own each time.
 """

@@ -1,6 +1,6 @@
 """Time each data interface through a real learner that is pinned to one core.
 
-The learner has two neighbors and keeps running rounds. docs/throughput.md has the results.
+The learner has two neighbors and keeps running rounds. Results: docs/reference/throughput.md.
 """
 
 import csv

@@ -1,5 +1,5 @@
 # Build it in a checkout: docker build --file deploy/Dockerfile --tag meshwell .
-# docs/operating.md describes how to run it.
+# docs/operating/operating.md describes how to run it.
 FROM python:3.11-bookworm AS build
 WORKDIR /source
 COPY requirements.lock ./

@@ -27,7 +27,7 @@ couplings up to 170 times as large.
 | A random delay per row in the learner | It lowers each moved row's cost, but the sum still grows with the file. |
 | Sizes drawn from a secret normal distribution | Chosen. |
 
-`docs/privacy.md` at commit 626a5fe has the argument. An earlier note dismissed keyed
+`docs/proof/privacy.md` at commit 626a5fe has the argument. An earlier note dismissed keyed
 cuts because an added row can be a cut. That is true, but it concerns one boundary with a small
 probability, where fixed sizes concern every boundary with certainty.
 

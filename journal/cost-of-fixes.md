@@ -45,7 +45,7 @@ In the second run, the start and every step of the cycle were slower alike, whic
 
 ## One learner
 
-The commands of `docs/throughput.md` on a fresh 32-core AMD EPYC virtual machine, alternately, three runs each.
+The commands of `docs/reference/throughput.md` on a fresh 32-core AMD EPYC virtual machine, alternately, three runs each.
 Figures are medians (ranges).
 
 | | 666423e | ede7348 |

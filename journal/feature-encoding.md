@@ -9,7 +9,7 @@ early estimate put NumPy hashing alone at 470 us, and a 10,000-row body at 21 ms
 
 All timings are from a shared 32-core EPYC machine whose load average ranged from 8 to over 100. The
 same code varied by up to a factor of two, so only large differences count. Before and after figures
-are from consecutive runs, not alternated ones. Current figures are in `docs/throughput.md`.
+are from consecutive runs, not alternated ones. Current figures are in `docs/reference/throughput.md`.
 
 ## One statement of the spelling rules
 

@@ -61,5 +61,5 @@ The last two also hashed the windows on the parsing thread, which was not kept w
 secret sizes. The rest of the profile is flat: no line has more than 13%.
 
 Even so, a first run over 1,000,000 rows of CSV measured 66,700 rows/s, against 117,000 in the
-previous edition of `docs/throughput.md`. The two were not alternated, and the cause was not isolated.
+previous edition of `docs/reference/throughput.md`. The two were not alternated, and the cause was not isolated.
 The likeliest is the history's synced commit per batch, since a repeated run did not get slower.

@@ -9,7 +9,7 @@ a committee signs only what is near its own. The merge ordered such states by th
 
 ## The design
 
-`learning/inheritance.py` has the rules, and `docs/algorithm.md` states them. Only a state's date remains of its information.
+`learning/inheritance.py` has the rules, and `docs/concepts/algorithm.md` states them. Only a state's date remains of its information.
 
 | Rule | Without it |
 | --- | --- |

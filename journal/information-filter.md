@@ -94,7 +94,7 @@ select. The comparison is on the averaging alone; largest changes were not built
 
 ## The release's runs
 
-Most figures in docs/accuracy.md are from af6a061, before the lag correction was fixed. There, real
+Most figures in docs/concepts/accuracy.md are from af6a061, before the lag correction was fixed. There, real
 processes gave 0.943, 0.935 and 0.887 on standard seeds 0 to 2, and 0.936 on seed 0 on one machine. Seed 2,
 and two of three runs with a delay of 200 s, ended with a disagreement of 0.18 to 0.31 without any fault.
 After the fix (e5d3c33) the standard seeds gave 0.935, 0.939 and 0.913 with no violation, on hosts that

@@ -97,7 +97,7 @@ test was possible any more, so it was not adopted.
 
 ## Costs
 
-- A real change of the rate is followed later. docs/local-model.md has the table, from the median of three seeds. In the
+- A real change of the rate is followed later. docs/concepts/local-model.md has the table, from the median of three seeds. In the
   same order, 0.4.0 gave 0.36, 0.89, 0.94, 1.01, 0.98 for ten times the rate; the same values for three times; and 9.9,
   8.5, 7.3, 3.5, 1.5 for a tenth with reports.
 - A refit runs twice while one source dominates. [local-late-reports.md](local-late-reports.md) has the CPU time.

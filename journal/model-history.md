@@ -41,4 +41,4 @@ the reads with cold caches, and 0.22 ms for the commit of each second. A longer 
 
 A replica holds only the local or pinned model. Following the snapshot too would need the monitor token on every scoring host, and double the history.
 A model that the replica cannot save still scores, since it may be the pin that undoes a bad one. The file's modification time carries the age across a restart.
-The latencies are in [throughput.md](../docs/throughput.md#replicas). The cause of their p99.9 was not traced; a replica's start shares the two cores.
+The latencies are in [throughput.md](../docs/reference/throughput.md#replicas). The cause of their p99.9 was not traced; a replica's start shares the two cores.

@@ -148,7 +148,7 @@ of a constant. Two simulated runs had the same trace checksums before and after.
 checksums, so it stayed until 44844af.
 
 `benchmarks/throughput.py` ran twice, with three passes each. Other jobs used its own two cores at the
-start of the first run, so docs/throughput.md has the second. For 300-row JSON rows the medians were
+start of the first run, so docs/reference/throughput.md has the second. For 300-row JSON rows the medians were
 688,000 and 876,000 rows/s, against 763,000 in the previous edition. River, which did not change, went
 from 125,000 to 217,000, so these runs show no gain of the product. With an empty log, the API
 answered after 132 ms instead of 51. The start throttle on a shared core is the likely cause; it was

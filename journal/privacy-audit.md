@@ -1,7 +1,7 @@
 # Auditing the privacy claim
 
 The proof, the code against the proof, and every path from a row to an output were read by a model
-that had written none of them. docs/privacy-audit.md has the audits and their current figures.
+that had written none of them. docs/proof/privacy-audit.md has the audits and their current figures.
 
 ## The proof
 

@@ -118,7 +118,7 @@ ledger cannot tell it from the evidence of a second, unannounced rollback withou
 | # | Fault | What happened at ca3d5ce | Fix |
 | --- | --- | --- | --- |
 | 7 | Four of a learner's six neighbors share a host whose clock is 400 days behind | They corrected their own schedules, but their raw votes moved the learner before genesis. It released nothing for the rest of the run. 0.1.0 has the same rule. | A neighbor whose schedule agrees with the learner's wall clock votes for that clock |
-| 8 | Both directories are lost unannounced, in a partition, on an overloaded machine | The learner rejoined, or timed out, before it reached a neighbor with recent evidence. Rounds repeated, the spend fell, and resent rows were released twice. | None: its files are those of a first start or a crash. [guarantees.md](../docs/guarantees.md#a-lost-disk) named only unreachable or dishonest neighbors, and now names this too. |
+| 8 | Both directories are lost unannounced, in a partition, on an overloaded machine | The learner rejoined, or timed out, before it reached a neighbor with recent evidence. Rounds repeated, the spend fell, and resent rows were released twice. | None: its files are those of a first start or a crash. [guarantees.md](../docs/concepts/guarantees.md#a-lost-disk) named only unreachable or dishonest neighbors, and now names this too. |
 | 9 | SIGTERM under load | 0.1.0 logs `callback_failed` after `stopped`. No promise breaks. | Not seen in 0.2.0, whose writer is new |
 
 For 7, voting with corrected times was rejected, because a wrong time would then outlive the repair of
@@ -276,7 +276,7 @@ With all five fixes, 400 further random simulator seeds (5,000 to 5,399) had no 
 - About 2% of the releases were not matched to a digest. Those of the last ten rounds before a crash
   reach no record, and a digest that covers a failed record or an unsent release cannot be recomputed.
 - No run lost a disk twice during one resend.
-  [guarantees.md](../docs/guarantees.md#a-lost-disk) states what then holds.
+  [guarantees.md](../docs/concepts/guarantees.md#a-lost-disk) states what then holds.
 - When all machines lose power at once, the round numbers rise but the shared model returns to the
   checkpoints, up to 600 rounds old. In the first run on 20 machines, the spread of its logits fell
   from 1.02 to 0.88 and took 60 s to return.

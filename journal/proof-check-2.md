@@ -2,7 +2,7 @@
 
 **Problem.** Groups' sums, the spread of history, deferred rows, field priors, the flat request path,
 daily id segments with parity and the warm-up all came after [the first check](proof-check.md). A reader
-who had written none of them read the code against [the proof](../docs/privacy.md). The tests are
+who had written none of them read the code against [the proof](../docs/proof/privacy.md). The tests are
 `tests/audit/test_row_independence.py` and the last two of `tests/core/test_proof_steps.py`; they failed before the fixes.
 
 | Finding | Observed | Fix, and options rejected |
@@ -54,7 +54,7 @@ These come from reading, and have no test.
   unfenced rows, but that path returns the same times for the others.
 - Information, ballots, plans and field priors, whose packages get noised sums only.
 
-The [membership audit](../docs/privacy-audit.md#epsilon) was repeated. It still reports 80% of the noise,
+The [membership audit](../docs/proof/privacy-audit.md#epsilon) was repeated. It still reports 80% of the noise,
 and groups without noise.
 
 ## The native kernels

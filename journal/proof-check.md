@@ -1,7 +1,7 @@
 # Independent check of the privacy proof
 
 **Problem.** Stored windows, the clean-stop record, disagreeing clocks and the new id store changed
-every step of [the proof](../docs/privacy.md). A reader who had written none of that code read it
+every step of [the proof](../docs/proof/privacy.md). A reader who had written none of that code read it
 against the text, and reproduced each finding on five in-process learners. The tests are in
 `tests/core/test_proof_steps.py`; each failed before its fix.
 

@@ -1,6 +1,6 @@
 # Full-size runs of 0.4.0
 
-The present figures are in docs/accuracy.md and docs/performance.md. Unless stated, they are from 04cb732. One later
+The present figures are in docs/concepts/accuracy.md and docs/reference/performance.md. Unless stated, they are from 04cb732. One later
 change, 9e4b590, affects the published scale in an alliance's first 32 cycles.
 
 ## Accuracy

@@ -2,7 +2,7 @@
 
 ## Accuracy
 
-600 real learners on six 8-core machines, one run each. The present figures, in docs/accuracy.md, are from 4db2ae2.
+600 real learners on six 8-core machines, one run each. The present figures, in docs/concepts/accuracy.md, are from 4db2ae2.
 
 | | 0.3.0 | 4db2ae2 | Target |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # The scale of stale weights swung without a fault, and the backtest passed anyway
 
-Found in the project's own backtests, and by an independent tester who followed `docs/deciding.md`: `meshwell backtest` on
+Found in the project's own backtests, and by an independent tester who followed `docs/start/deciding.md`: `meshwell backtest` on
 300,000 sample rows reported 20 snapshots that went back, and exited with 0.
 
 ## The swings

@@ -131,7 +131,7 @@ The audit now has six observers, because two links would share the 20 ms as a si
 The gaps hid a load that the content shows. `experiments/send-timing/frame_content.py` alternates one
 learner between no rows and 1,500 per second. The mean curvature code of one frame, with no training,
 tells them apart with an AUC of 0.89 (124 cycles); the frame's size gives 0.48. Frames now leave back to
-back, and the [audit](../docs/privacy-audit.md#traffic) looks for one transaction.
+back, and the [audit](../docs/proof/privacy-audit.md#traffic) looks for one transaction.
 
 That audit passed for three wrong reasons before it was right:
 

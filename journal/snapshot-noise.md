@@ -64,5 +64,5 @@ gives 0.9410 with the new snapshot alone, and 0.9408 with the lower boost varian
 On real processes, seed 2 then gave 0.8934 in one run, against 0.898 for release 0.1.0 and 0.9009 in the
 simulator before this change. Noise, the snapshot and the per-link send delays were not separated.
 
-Three further runs of each case, at 51ab5ef, gave the figures in [algorithm.md](../docs/algorithm.md). The single
+Three further runs of each case, at 51ab5ef, gave the figures in [algorithm.md](../docs/concepts/algorithm.md). The single
 run at epsilon 1, 0.8699, had been on the high side: noise moves that case by 0.005, not the 0.001 assumed.

@@ -5,7 +5,7 @@ These figures are for the earlier update rule and the dense exchange.
 ## Fault scenarios
 
 `meshwell bench --members 64 --rounds 1500 --faults NAME`, three runs each. All 15 scenarios ran at once,
-started 3 s apart, on the machine of [performance.md](../docs/performance.md). Gain share is the median and the range, latencies
+started 3 s apart, on the machine of [performance.md](../docs/reference/performance.md). Gain share is the median and the range, latencies
 are the median and the worst, and the other columns the worst. The acknowledgement column is
 `survivor_ack_p99_ms` where that exists, and `ack_p99_ms` otherwise.
 

@@ -126,7 +126,7 @@ weight, and its disagreement 0.27. Scaling the threshold with the weight removed
 
 The rule does not depend on the graph except through the set of reachable members, by which steps
 are rescaled. The studies here use fixed rings. Partitions, crashes and repaired rings are measured
-with the simulator in `docs/guarantees.md`.
+with the simulator in `docs/concepts/guarantees.md`.
 
 ## The textbook baselines
 

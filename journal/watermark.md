@@ -6,7 +6,7 @@
 after a rollback of every member, a resend from sequence 0, or a re-sorted export. A rolled-back disk
 looks like a crash, so no detector is complete. Time does not roll back, so a row now enters when a
 watermark passes its own time, or never. The witness, the neighbors' evidence, the gap fences and the
-admission queue are gone. `docs/privacy.md` has the proof.
+admission queue are gone. `docs/proof/privacy.md` has the proof.
 
 ## Faults found by reading the proof against the code
 

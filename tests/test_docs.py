@@ -30,7 +30,7 @@ from tests.cli.members import generate_batch
 REPOSITORY = Path(__file__).parent.parent
 PAGES = {
     str(path.relative_to(REPOSITORY)): path.read_text()
-    for path in [REPOSITORY / "README.md", *sorted(REPOSITORY.glob("docs/*.md"))]
+    for path in [REPOSITORY / "README.md", *sorted(REPOSITORY.glob("docs/*/*.md"))]
 }
 BLOCK_PATTERN = re.compile(r"^( *)```(\w*)\n(.*?)^\1```$", re.DOTALL | re.MULTILINE)
 EXAMPLE_ADDRESS_PATTERN = re.compile(r"127\.0\.0\.1:74\d\d\b")

@@ -10,14 +10,14 @@ PACKAGE = REPOSITORY / "src" / "meshwell"
 PAGES = [
     REPOSITORY / "README.md",
     REPOSITORY / "CHANGELOG.md",
-    *sorted(REPOSITORY.glob("docs/*.md")),
+    *sorted(REPOSITORY.glob("docs/*/*.md")),
 ]
 MAX_LINE_COUNT_ERROR = 50
 
 
 def read_reading_order():
     """Return the files of the auditors' reading order, and the line count that it states."""
-    page = (REPOSITORY / "docs" / "architecture.md").read_text()
+    page = (REPOSITORY / "docs/concepts/architecture.md").read_text()
     section = page.partition("## Reading order for auditors")[2].partition("\n## ")[0]
     paths = [PACKAGE / name for name in re.findall(r"`(\w+/\w+\.(?:py|c))`", section)]
     return paths, int(re.search(r"about ([\d,]+) lines", section)[1].replace(",", ""))

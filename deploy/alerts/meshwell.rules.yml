@@ -1,4 +1,4 @@
-# Alerts for learners scraped under the job name "meshwell". See docs/monitoring.md.
+# Alerts for learners scraped under the job name "meshwell". See docs/operating/monitoring.md.
 #
 # There is no alert on meshwell_epsilon_spent: it is the cost of one transaction, and equals the
 # cap in normal operation.

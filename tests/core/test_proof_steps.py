@@ -1,4 +1,4 @@
-"""Fault sequences at the boundaries of the proof in docs/privacy.md."""
+"""Fault sequences at the boundaries of the proof in docs/proof/privacy.md."""
 
 import shutil
 

@@ -242,7 +242,7 @@ def test_unknown_snapshot_version_is_refused(tmp_path):
 
 
 def test_every_named_format_is_documented():
-    page = (Path(__file__).parents[2] / "docs" / "formats.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/reference/formats.md").read_text()
     paths = Path(meshwell.__file__).parents[1].glob("meshwell*/**/*.py")  # with the test bed
     source = "".join(path.read_text() for path in paths)
     pattern = r"meshwell-[a-z-]+/\d+"

@@ -1,4 +1,4 @@
-"""The recipe for card-relative features in docs/features.md."""
+"""The recipe for card-relative features in docs/reference/features.md."""
 
 import subprocess
 import sys

@@ -279,5 +279,5 @@ def test_stopped_ingest_is_told_from_idle_nights_and_weekends(
 def test_every_alert_is_tested_and_documented():
     names = set(re.findall(r"alert: (\w+)", RULES_PATH.read_text()))
     assert names == {"MeshwellIngestStopped", *(name for name, _ in FAULTS)}
-    manual = (RULES_PATH.parents[2] / "docs/monitoring.md").read_text()
+    manual = (RULES_PATH.parents[2] / "docs/operating/monitoring.md").read_text()
     assert set(re.findall(r"`(Meshwell\w+)`", manual)) == names

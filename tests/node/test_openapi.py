@@ -94,7 +94,7 @@ def list_valid_values(schema):
 
 def test_document_is_valid_and_has_the_manual_s_endpoints(document):
     validate(document)
-    manual = (EXAMPLE_PATH.parents[1] / "docs" / "api.md").read_text()
+    manual = (EXAMPLE_PATH.parents[1] / "docs/reference/api.md").read_text()
     for path, method, _, _ in list_operations(document):
         assert f"`{method.upper()} {path.replace('{producer_id}', '{id}')}`" in manual
 

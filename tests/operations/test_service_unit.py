@@ -45,7 +45,7 @@ def test_unit_pulls_in_the_wait_for_the_clock():
 @pytest.mark.parametrize("has_marker", [False, True])
 def test_learner_writes_only_the_writable_paths_and_detects_a_wipe(tmp_path, has_marker):
     """Follows the documented steps, at a first installation and at an upgrade."""
-    manual = (UNIT_PATH.parents[1] / "docs/operating.md").read_text()
+    manual = (UNIT_PATH.parents[1] / "docs/operating/operating.md").read_text()
     script = re.search(r"cd /etc/meshwell && (.*?)```", manual, re.DOTALL)[1]
     assert read_unit_values("ProtectSystem") == ["strict"]
 

@@ -188,7 +188,7 @@ class Endpoints:
         maturity_s: int | None = None,
         period: str | None = None,
     ) -> Call[dict[str, Any]]:
-        """Return how well the scores found the frauds; see docs/quality.md."""
+        """Return how well the scores found the frauds; see docs/operating/quality.md."""
         query = {"alert_rate": alert_rate, "maturity_s": maturity_s, "period": period}
         return _decode_json(
             (yield from self._call_endpoint("GET", "/v1/quality", "monitor", query)), dict

@@ -1,4 +1,4 @@
-"""A model as an ONNX graph. docs/other-languages.md defines its inputs."""
+"""A model as an ONNX graph. docs/reference/other-languages.md defines its inputs."""
 
 import contextlib
 import json

@@ -1,4 +1,4 @@
-"""The bytes that a learner sends in one round of a cycle. docs/architecture.md has the layout."""
+"""The bytes that a learner sends in one round of a cycle. See docs/concepts/architecture.md."""
 
 import math
 import struct

@@ -1,4 +1,4 @@
-/* The loops of WindowMechanism. docs/privacy.md states the bounds that they enforce, and
+/* The loops of WindowMechanism. docs/proof/privacy.md states the bounds that they enforce, and
  * tests/privacy/mechanism_twin.py the arithmetic. */
 #include "native.h"
 

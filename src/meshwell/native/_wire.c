@@ -1,4 +1,4 @@
-/* The fixed parts of a peer frame. See _wire.pyi, and docs/architecture.md for the layout. */
+/* The fixed parts of a peer frame. See _wire.pyi, and docs/concepts/architecture.md. */
 #include "native.h"
 
 _Static_assert(PY_LITTLE_ENDIAN, "the headers are copied as they are in memory");

@@ -1,4 +1,4 @@
-"""Turns the counts by score into the response of `GET /v1/quality`. docs/quality.md defines it."""
+"""Turns the counts by score into the `GET /v1/quality` response. See docs/operating/quality.md."""
 
 import math
 from typing import Any, Literal

@@ -1,4 +1,4 @@
-"""The only path from rows to anything that a learner sends. The proof is in docs/privacy.md."""
+"""The only path from rows to anything that a learner sends. Proof: docs/proof/privacy.md."""
 
 from meshwell.privacy.deferred_rows import MAX_DEFERRED_CYCLE_COUNT
 from meshwell.privacy.gate import ReleaseGate

@@ -1,4 +1,4 @@
-"""Black-box privacy audits of a real learner process, described in docs/privacy-audit.md."""
+"""Black-box privacy audits of a real learner process, described in docs/proof/privacy-audit.md."""
 
 from meshwell_testbed.audit.membership import MembershipResult, MembershipSettings, audit_membership
 from meshwell_testbed.audit.observer import ObservedLearner
