@@ -15,7 +15,7 @@ so it gives up all times before its start.
 | Admit a late row on arrival, if this process passed its time | The arrival depends on [batch boundaries](batch-boundaries.md), so one row moves others by a draw each. A logged row would have no time that a replay could use. |
 | A random later time, chosen by the process that passed the row's time | Safe only while that process remembers its choice. A failed write that is recovered later, or a memory image, gives the row two live times. |
 | A fixed series, for any process | After a rollback, a resent row takes its next instant and enters twice. `test_later_instant_for_a_time_that_another_process_passed` shows that the checker reports it. |
-| A fixed series, if this process passed all earlier instants | Chosen. [The proof](../docs/proof/privacy.md#proof) has the argument, in step 2. |
+| A fixed series, if this process passed all earlier instants | Chosen. [The proof](../docs/proof/privacy.md) has the argument, in step 2. |
 
 Four details were not obvious.
 

@@ -105,7 +105,7 @@ Three tests refused parts of that. At 12, one flood beside a single ordinary fra
 share that term twice, and the slowest merchant filter keeps more variance, or a campaign at 150 terminals lowered the others' gain.
 
 The stored samples of formats 3 and 4 must score within 10% of their writers. That fixed the intercept's precision (30 to 4) and the small fields' variance, at a cost of about 0.02%.
-**Their margins are under 2%**, so they show compatibility for those rows only. On larger members, scores do change at the upgrade ([figures](../docs/concepts/local-model.md#after-an-upgrade)).
+**Their margins are under 2%**, so they show compatibility for those rows only. On larger members, scores do change at the upgrade ([figures](../docs/reference/formats.md)).
 The test had scored after a resend with new times, and so raced with two refits. Once those had run, the old design missed its limit too. It now scores first.
 
 Wrong guesses about the live filter, on 131 members with prompt labels and rare refits:

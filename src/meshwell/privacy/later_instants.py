@@ -1,7 +1,7 @@
 """The fixed series of instants that follow a row's own time, for a row that arrives too late.
 
 The series depends only on the row's time and id. It is independent of the share delay, so every
-process computes the same one. Step 2 of the proof in docs/proof/privacy.md relies on that.
+process computes the same one. Lemma 3 of docs/proof/privacy.md relies on that.
 """
 
 import math

@@ -34,7 +34,7 @@ def select_report_spreads_s(
 ) -> Float64Array:
     """Return the spreads, but make a report late if release 0.5.0 may have shared it earlier.
 
-    `passed_times_s` is that of the watermark. Step 2 of docs/proof/privacy.md covers this.
+    `passed_times_s` is that of the watermark. Lemma 3 of docs/proof/privacy.md covers this.
     """
     spreads_s = compute_report_spreads_s(id_hashes, share_delay_s)
     short_spread_s = min(MAX_DELAY_SHARE * share_delay_s, DAY_S)
