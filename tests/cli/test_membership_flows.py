@@ -1,4 +1,4 @@
-"""The flows of docs/start/joining.md and docs/operating/operating.md, on real learner processes."""
+"""The flows of docs/operating/membership.md and backup.md, on real learner processes."""
 
 import contextlib
 import json

@@ -90,7 +90,7 @@ def test_default_policy_applies_roster_change(tmp_path, first, config_path, kind
 
 @pytest.mark.parametrize("kind", KINDS)
 @pytest.mark.parametrize("release", ["policy", "apply"])
-def test_declined_change_is_held_and_relayed(tmp_path, first, config_path, kind, release):
+def test_declined_change_is_pending_and_relayed(tmp_path, first, config_path, kind, release):
     update_member_file(config_path, {"automatic_changes": [x for x in KINDS if x != kind]})
     proposed, follower = build_change(tmp_path, first, kind), Follower(config_path)
     follower.receive_batch(line := create_line([first], proposed))
@@ -109,7 +109,7 @@ def test_declined_change_is_held_and_relayed(tmp_path, first, config_path, kind,
     assert follower.watcher.alliance == proposed
 
 
-def test_held_version_delays_no_revocation_or_withdrawal_of_a_key(tmp_path, first, config_path):
+def test_pending_version_delays_no_revocation_or_withdrawal_of_a_key(tmp_path, first, config_path):
     update_member_file(config_path, {"automatic_changes": ["revocations", "keys"]})
     birch_path, versions = get_config_path(tmp_path, "birch"), [first]
     versions.append(build_next_version(first, [begin_key_rotation(birch_path)]))
@@ -290,8 +290,8 @@ def test_crash_at_any_write_keeps_the_applied_version(
     tmp_path, first, second, config_path, monkeypatch, function_name
 ):
     update_member_file(config_path, {"automatic_changes": ["revocations"]})
-    held, function = build_change(tmp_path, second, "joins"), getattr(os, function_name)
-    lines = create_line([first], second), create_line([second], held)
+    pending, function = build_change(tmp_path, second, "joins"), getattr(os, function_name)
+    lines = create_line([first], second), create_line([second], pending)
     for crash_index in itertools.count():
         path = shutil.copytree(config_path.parent, tmp_path / str(crash_index)) / config_path.name
         follower, call_indexes = Follower(path), itertools.count()
@@ -312,7 +312,7 @@ def test_crash_at_any_write_keeps_the_applied_version(
         assert restarted.watcher.alliance.version >= follower.watcher.alliance.version
         assert restarted.store.newest.version >= follower.store.newest.version  # as announced
         restarted.receive_batch(b"".join(lines))
-        assert restarted.watcher.newest_alliance == held
+        assert restarted.watcher.newest_alliance == pending
         watcher = restarted.watcher
         assert watcher.alliance == second or watcher.config.blocked_members == ("cedar",)
     assert crash_index >= 6

@@ -10,7 +10,7 @@ from meshwell.config.checked_alliance import (
     check_replacement,
     list_accepted_copy_paths,
     load_checked_copy,
-    load_held_copy,
+    load_pending_copy,
     save_applied_alliance,
     save_checked_copy,
 )
@@ -66,7 +66,7 @@ def check_proposal(
             raise ConfigError(
                 f"it appends {min(names)!r}; remove that from [local_features.columns]"
             )
-        if proposed != load_held_copy(config_path, config, current):  # or approvers checked it
+        if proposed != load_pending_copy(config_path, config, current):  # or approvers checked it
             # `get_own_entry` compares the member's own card with its own key.
             check_key_continuity(current, proposed, (*new_key_member_ids, config.member_id))
     if proposed.version < config.minimum_alliance_version:

@@ -40,9 +40,9 @@ def list_accepted_copy_paths(config_path: Path, config: MemberConfig) -> list[Pa
     ]
 
 
-def list_signed_copy_paths(config_path: Path, config: MemberConfig, is_held: bool) -> list[Path]:
-    """A held version is verified and relayed, but waits for the operator."""
-    suffix = "held" if is_held else "signed"
+def list_signed_copy_paths(config_path: Path, config: MemberConfig, is_pending: bool) -> list[Path]:
+    """A pending version is verified and relayed, but waits for the operator."""
+    suffix = "pending" if is_pending else "signed"
     paths = list_accepted_copy_paths(config_path, config)
     return [path.with_name(f"{path.name}.{suffix}") for path in paths]
 
@@ -70,15 +70,17 @@ def load_checked_copy(
     paths = (
         get_applied_copy_path(config.alliance_path),
         *list_accepted_copy_paths(config_path, config),
-        *list_signed_copy_paths(config_path, config, is_held=False),
+        *list_signed_copy_paths(config_path, config, is_pending=False),
     )
     return _load_newest_copy([*paths, *other_paths], alliance_id)
 
 
-def load_held_copy(config_path: Path, config: MemberConfig, current: Alliance) -> Alliance | None:
-    paths = list_signed_copy_paths(config_path, config, is_held=True)
-    held = _load_newest_copy(paths, current.alliance_id)
-    return held if held and held.version > current.version else None
+def load_pending_copy(
+    config_path: Path, config: MemberConfig, current: Alliance
+) -> Alliance | None:
+    paths = list_signed_copy_paths(config_path, config, is_pending=True)
+    pending = _load_newest_copy(paths, current.alliance_id)
+    return pending if pending and pending.version > current.version else None
 
 
 def select_applied_alliance(installed: Alliance, checked_copy: Alliance | None) -> Alliance:

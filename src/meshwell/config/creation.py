@@ -61,7 +61,7 @@ undecided_columns = "local"
 # Column name = "shared" if no other row affects its value, or else "local".
 [columns]
 
-# A row is shared this many seconds after its time. One that arrives later stays local.
+# A row is shared this many seconds after its time. Keep it above the age of arriving rows.
 [share_delay_s]
 {share_delays}
 # Member id = the address to dial instead of the one in its card, such as a tunnel.

@@ -96,8 +96,8 @@ class MemberConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     noise_multiplier: float | None = None  # None: the learner calibrates it from epsilon_cap.
     share_delay_s: ShareDelays = DEFAULT_SHARE_DELAYS
     # False stores no labelled row for a later report, and remembers its id for 7 days instead of
-    # 60. That takes a fiftieth of the disk, but a report on such a row then needs its features. Set
-    # it for a large feed of labelled rows alone. See journal/id-store.md.
+    # 60. That takes a fiftieth of the disk, but a report on such a row then waits until the row
+    # is resent. Set it for a large feed of labelled rows alone. See journal/id-store.md.
     has_late_reports: bool = True
     # How long after its arrival a transaction is stored for reports, and a report waits for one.
     dispute_horizon_days: int = DEFAULT_DISPUTE_HORIZON_DAYS

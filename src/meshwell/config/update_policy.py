@@ -11,7 +11,7 @@ from meshwell.config.validation import ConfigError
 AUTOMATIC_FIELDS = "version", "changes", "approvers", "members", "former_members"
 
 
-def find_hold_reason(config: MemberConfig, current: Alliance, signed: Alliance) -> str | None:
+def find_pending_reason(config: MemberConfig, current: Alliance, signed: Alliance) -> str | None:
     """Return why `signed` does not replace `current` automatically, if it does not."""
     kinds = {kind for kind, _, _ in _list_changes(current, signed)}
     if signed.approvers != current.approvers:
@@ -36,11 +36,11 @@ def find_hold_reason(config: MemberConfig, current: Alliance, signed: Alliance) 
     return None
 
 
-def list_withdrawn_ids(config: MemberConfig, current: Alliance, held: Alliance) -> list[str]:
-    """Return the other members of `current` with a key that `held` no longer accepts."""
+def list_withdrawn_ids(config: MemberConfig, current: Alliance, pending: Alliance) -> list[str]:
+    """Return the other members of `current` with a key that `pending` no longer accepts."""
     return [
         holder.id
-        for kind, previous, holder in _list_changes(current, held)
+        for kind, previous, holder in _list_changes(current, pending)
         if kind in config.automatic_changes and previous and holder.id != config.member_id
         if isinstance(holder, FormerMember) or set(previous.certificates) - set(holder.certificates)
     ]

@@ -7,7 +7,7 @@ from meshwell.config.alliance import Alliance
 from meshwell.config.checked_alliance import list_signed_copy_paths, save_checked_copy
 from meshwell.config.files import PUBLIC_MODE, create_directory, read_file, write_file
 from meshwell.config.member import MemberConfig
-from meshwell.config.update_policy import find_hold_reason
+from meshwell.config.update_policy import find_pending_reason
 from meshwell.config.updates import OtherBaseError, SignedUpdate, apply_update, decode_update
 from meshwell.config.validation import ConfigError
 from meshwell.gossip.update_exchange import MAX_BATCH_BYTES
@@ -70,8 +70,8 @@ class UpdateStore:
             for update in updates:
                 self.save_update(update)
         if updates:
-            is_held = find_hold_reason(config, applied, alliance) is not None
-            for path in list_signed_copy_paths(self._config_path, config, is_held):
+            is_pending = find_pending_reason(config, applied, alliance) is not None
+            for path in list_signed_copy_paths(self._config_path, config, is_pending):
                 try:
                     save_checked_copy(alliance, path)
                     self.newest = alliance  # One full disk must not fail a revocation.

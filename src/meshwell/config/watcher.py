@@ -12,7 +12,7 @@ from meshwell.config.checked_alliance import (
     get_applied_copy_path,
     list_accepted_copy_paths,
     load_checked_copy,
-    load_held_copy,
+    load_pending_copy,
     save_checked_copy,
     select_applied_alliance,
 )
@@ -21,7 +21,7 @@ from meshwell.config.member import MemberConfig, load_member_alliance, load_memb
 from meshwell.config.succession import check_succession
 from meshwell.config.tls import PeerTls, get_own_entry
 from meshwell.config.tokens import Tokens
-from meshwell.config.update_policy import find_hold_reason, list_withdrawn_ids
+from meshwell.config.update_policy import find_pending_reason, list_withdrawn_ids
 from meshwell.config.validation import ConfigError, create_setting_error, prefix_errors
 from meshwell.features import FeatureSpecError
 from meshwell.features.local_columns import create_local_rules
@@ -130,19 +130,19 @@ class ConfigWatcher:
         return is_current
 
     def _switch_alliance(self, config: MemberConfig, alliance: Alliance) -> None:
-        """A held version cannot delay a revocation: its withdrawals apply as blocks."""
-        held = load_held_copy(self.config_path, config, alliance)
-        if held and (reason := find_hold_reason(config, alliance, held)):
+        """A pending version cannot delay a revocation: its withdrawals apply as blocks."""
+        pending = load_pending_copy(self.config_path, config, alliance)
+        if pending and (reason := find_pending_reason(config, alliance, pending)):
             self._errors.append(reason)
-            blocked_ids = *config.blocked_members, *list_withdrawn_ids(config, alliance, held)
+            blocked_ids = *config.blocked_members, *list_withdrawn_ids(config, alliance, pending)
             config = msgspec.structs.replace(config, blocked_members=blocked_ids)
-        elif held:  # The policy has changed.
-            alliance = held
+        elif pending:  # The policy has changed.
+            alliance = pending
             paths = list_accepted_copy_paths(self.config_path, config)
             self._unsaved_copies = dict.fromkeys(paths, alliance)
         self.config = config
         self.tls, self.alliance = PeerTls(config, alliance), alliance
-        self.newest_alliance = held or alliance
+        self.newest_alliance = pending or alliance
 
     def _check_columns(self, config: MemberConfig, alliance: Alliance) -> None:
         if message := config.column_policy.describe_unknown_columns(alliance.features):

@@ -74,8 +74,8 @@ def command(
 
     FILE is CSV, JSON Lines or Parquet, or - for standard input. Each row counts once, so run the
     command again after an interruption or after appending rows. A row is shared if it has a
-    transaction_id and an event_time, and arrives within the member's share delay. A fraud report
-    needs only its transaction_id and reported_at.
+    transaction_id and an event_time, and arrives at most 26 hours after the member's share delay.
+    A fraud report needs only its transaction_id and reported_at.
     """
     input_file = input_path or Path("/dev/stdin")
     if rejects_path and is_present(rejects_path) and rejects_path.samefile(input_file):
