@@ -10,6 +10,7 @@ import pytest
 from meshwell.core import BatchRequest, Outcome, WriteQueue, report_join
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch
 from meshwell.local_model import LocalModel
+from meshwell.privacy.id_memory import MAX_DAY
 from meshwell.storage import LocalFileSystem, transaction_store
 from tests.core.network import Network, create_batch
 
@@ -129,21 +130,95 @@ def test_join_equals_a_dictionary(network, trained_reports, seed):
 
 @pytest.mark.parametrize("is_one_write", [False, True])
 @pytest.mark.parametrize("kinds", ["LT", "TL", "LLT", "LTT", "LTL", "LTLT", "LL"])
-def test_first_transaction_stands_or_else_the_first_labelled_row(
-    network, trained_reports, kinds, is_one_write
+@pytest.mark.parametrize("stated_label", [LabelCode.LEGITIMATE, LabelCode.FRAUD])
+def test_first_copy_of_the_kind_with_more_controls_stands(
+    network, trained_reports, kinds, is_one_write, stated_label
 ):
     learner, time_s = network.learners[0], network.now.wall_s
     for number, kind in enumerate(kinds):
-        label = TRANSACTION if kind == "T" else LabelCode.LEGITIMATE
+        label = TRANSACTION if kind == "T" else stated_label
         rows = create_transactions([1], time_s + number, label)
         rows.indexes = INDEXES[[number]]
         learner.submit_batch(BatchRequest("producer", number, None, rows), lambda _: None)
         if not is_one_write:
             network.execute_writes(0)
     network.execute_writes(0)
+    trained_reports.clear()  # A label 1 after its transaction is a report too.
     send_batch(network, create_reports([1], time_s + 9))
-    number = max(0, kinds.find("T"))
+    number = max(0, kinds.find("T")) if stated_label == LabelCode.FRAUD else 0
     assert trained_reports == {(1, REPORT, time_s + 9, time_s + number, bytes(INDEXES[number]))}
+
+
+def create_two_exports(time_s, feed_label, disputed_label):
+    """Return a feed of ids 1 to 99, and copies of its disputed ids 1 to 3 with other features."""
+    feed = create_transactions(range(1, 100), time_s, feed_label)
+    feed.labels[:3] = max(feed_label, LabelCode.FRAUD)
+    disputed = create_transactions([1, 2, 3], time_s, disputed_label)
+    disputed.indexes = INDEXES[[101, 102, 103]]
+    return feed, disputed
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+@pytest.mark.parametrize("is_local_only", [False, True])
+@pytest.mark.parametrize("step", [1, -1], ids=["feed-first", "disputed-first"])
+@pytest.mark.parametrize("disputed_label", [TRANSACTION, LabelCode.FRAUD])
+@pytest.mark.parametrize("feed_label", [TRANSACTION, LabelCode.LEGITIMATE])
+def test_reports_get_the_features_of_the_whole_feed(
+    request,
+    network,
+    trained_reports,
+    feed_label,
+    disputed_label,
+    step,
+    is_local_only,
+    has_checkpoint,
+):
+    if (
+        step < 0
+        and disputed_label == TRANSACTION
+        and (feed_label == TRANSACTION or not is_local_only)
+    ):
+        reason = "a first transaction stands against its own kind, and if its report can be shared"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    time_s = network.now.wall_s
+    for rows in create_two_exports(time_s, feed_label, disputed_label)[::step]:
+        send_batch(network, rows, is_local_only=is_local_only)
+        restart_learner(network, has_checkpoint)
+    send_batch(network, create_reports([1, 2, 3], time_s + 9))
+    assert {(item[0], item[-1]) for item in trained_reports} >= {
+        (id_hash, bytes(INDEXES[id_hash])) for id_hash in (1, 2, 3)
+    }
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_other_ids_change_no_stored_row_whose_report_can_be_shared(tmp_path, seed):
+    """Two runs differ in the kind of their controls, which decides the preferred copies."""
+    results = []
+    for control_label in TRANSACTION, LabelCode.LEGITIMATE:
+        network, rng = (
+            Network(tmp_path / control_label.name, 2, has_transactions=False),
+            random.Random(seed),
+        )
+        network.run_rounds(60)
+        learner, time_s, shared_reports = network.learners[0], network.now.wall_s, []
+        for sequence in range(6):
+            label = rng.choice([TRANSACTION, LabelCode.LEGITIMATE, LabelCode.FRAUD])
+            ids = rng.sample(range(1, 40), 15)
+            if (label == TRANSACTION) == (control_label == TRANSACTION):
+                ids += range(100 + 40 * sequence, 140 + 40 * sequence)
+            rows = create_transactions(ids, time_s, label)
+            rows.indexes = INDEXES[np.array(ids) + sequence]
+            request = BatchRequest("producer", sequence, None, rows, rng.random() < 0.6)
+            learner.submit_batch(request, lambda _: None)
+            if rng.random() < 0.6:
+                network.execute_writes(0)
+        network.execute_writes(0)
+        for id_hash in range(1, 40):
+            if send_batch(network, create_reports([id_hash], time_s + 9)).scheduled_row_count:
+                row = learner._logged.join.find_rows(np.uint64([id_hash]), MAX_DAY)
+                shared_reports.append((id_hash, row["indexes"].tobytes(), row["day"].item()))
+        results.append(shared_reports)
+    assert results[0] == results[1]
 
 
 @pytest.mark.parametrize("has_features", [False, True])

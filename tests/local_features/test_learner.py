@@ -461,7 +461,6 @@ def test_frauds_from_another_export_may_precede_their_transactions(tmp_path, dif
     assert_equal_scores(*(compute_logits(tmp_path / str(x), feeds[::x]) for x in (1, -1)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/report-join.md")
 @pytest.mark.parametrize("kind", [RowKind.LABELLED, RowKind.TRANSACTIONS])
 def test_frauds_from_another_export_may_precede_a_labelled_feed(tmp_path, kind):
     feeds = [(earlier := create_history()[0], RowKind.LABELLED)]
@@ -470,7 +469,6 @@ def test_frauds_from_another_export_may_precede_a_labelled_feed(tmp_path, kind):
     assert_equal_scores(logits, compute_logits(tmp_path / "feed", feeds))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/report-join.md")
 def test_frauds_from_another_export_may_follow_a_labelled_feed_as_transactions(tmp_path):
     feeds = [(earlier := create_history()[0], RowKind.LABELLED)]
     frauds = create_other_export(select_rows(earlier, earlier["is_fraud"] > 0), "entry_mode")

@@ -11,10 +11,11 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from meshwell.arrays import BoolArray, ByteArray
+from meshwell.arrays import BoolArray, ByteArray, IntArray
+from meshwell.core.copy_sources import UNLABELLED
 from meshwell.core.logged_state import FRAUD_REPORT, BatchProgress
 from meshwell.core.records import BatchRecord
-from meshwell.core.report_join import ReportJoin, find_superseding_rows, get_day
+from meshwell.core.report_join import ReportJoin, get_day
 from meshwell.privacy.id_memory import MAX_DAY, IdMemory
 from meshwell.privacy.id_retention import SHORT_RETENTION_S
 from meshwell.storage import StorageError
@@ -98,8 +99,11 @@ def _find_repeated_rows(ids: IdMemory, join: ReportJoin, batches: Sequence[Batch
             first_rows[is_selected] = join.find_rows(id_hashes[is_selected], last_day)
     if not np.diff(np.sort(id_hashes)).all():
         is_stored = np.repeat([join.is_stored(batch.rows) for batch in batches], sizes)
-        for is_source in is_stored, is_stored & ~rows["is_labelled"]:
-            _copy_earlier_rows(rows, is_source & (id_hashes != 0), first_rows)
+        _copy_earlier_rows(rows, is_stored & (id_hashes != 0), first_rows)
+        # An earlier transaction may replace the stored row, and no preferred copy may undo that.
+        is_transaction = (rows["source"] == UNLABELLED) & (id_hashes != 0)
+        indexes = _find_later_rows(rows, is_transaction)[0]
+        first_rows["source"][indexes], first_rows["instant_index"][indexes] = UNLABELLED, 0
     is_searched, end = is_known | is_old, 0
     for batch, size in zip(batches, sizes, strict=True):
         part = slice(end, end := end + size)
@@ -112,14 +116,17 @@ def _find_flags(ids: IdMemory, record: BatchRecord) -> ByteArray:
     return ids.find_flags(record.id_hashes, record.stored_id_values, record.expiry_limit_s)
 
 
-def _copy_earlier_rows(rows: Rows, is_stored: BoolArray, first_rows: Rows) -> None:
-    """Set `first_rows` to the first earlier stored row with each key, if that supersedes it."""
+def _find_later_rows(rows: Rows, is_source: BoolArray) -> tuple[IntArray, IntArray]:
+    """Return the indexes of the rows that follow a source with their key, and of the first such."""
     keys, groups = np.unique(rows["key"], return_inverse=True)
     sources = np.full(len(keys), len(rows))
-    np.minimum.at(sources, groups[is_stored], np.flatnonzero(is_stored))
-    sources = sources[groups]
-    indexes = np.flatnonzero(sources < np.arange(len(rows)))
-    earlier_rows, found_rows = rows[sources[indexes]], first_rows[sources[indexes]]
-    found_rows = np.where(find_superseding_rows(earlier_rows, found_rows), earlier_rows, found_rows)
-    is_copied = find_superseding_rows(found_rows, first_rows[indexes])
-    first_rows[indexes[is_copied]] = found_rows[is_copied]
+    np.minimum.at(sources, groups[is_source], np.flatnonzero(is_source))
+    indexes = np.flatnonzero(sources[groups] < np.arange(len(rows)))
+    return indexes, sources[groups[indexes]]
+
+
+def _copy_earlier_rows(rows: Rows, is_stored: BoolArray, first_rows: Rows) -> None:
+    """Set the absent `first_rows` to the first earlier stored row with each key."""
+    indexes, sources = _find_later_rows(rows, is_stored)
+    found_rows = np.where(first_rows["day"][sources] == 0, rows[sources], first_rows[sources])
+    first_rows[indexes] = np.where(first_rows["day"][indexes] == 0, found_rows, first_rows[indexes])

@@ -1,7 +1,8 @@
 """Joins each fraud report and retraction with the transaction that has its id.
 
 A report that has no transaction waits here. Like the store, the waiting reports follow from the
-batch log. What happens to a report depends only on rows with its id, the clocks and the settings.
+batch log. Whether a report is shared, and with which features, depends only on rows with its id, the
+clocks and the settings.
 """
 
 import math
@@ -14,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from meshwell.arrays import BoolArray, Float64Array
+from meshwell.core.copy_sources import UNLABELLED, ControlCounts
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch
 from meshwell.features.batch import EarlierIdHash
 from meshwell.privacy.id_memory import DAY_S, MAX_DAY
@@ -58,6 +60,7 @@ class JoinState(msgspec.Struct, frozen=True, array_like=True):
     store: TransactionStoreState = TransactionStoreState()
     waiting_reports: list[Report] = []
     arrived_transactions: dict[int, bytes] = {}  # by id hash, stored rows that reports wait for
+    control_counts: dict[int, int] = {}  # of `ControlCounts`
 
 
 NEW_JOIN_STATE = JoinState(store_start_s=0.0)
@@ -106,14 +109,6 @@ def _list_earlier_id_hashes(reports: PackedBatch) -> list[int]:
     return [hashes[index].value if index in hashes else 0 for index in range(reports.row_count)]
 
 
-def find_superseding_rows(rows: Rows, first_rows: Rows) -> BoolArray:
-    """Return the `rows` whose features stand, given the stored row with each id or the day 0.
-
-    An unlabelled transaction supersedes a labelled row, which may have been selected by its label.
-    """
-    return np.asarray((first_rows["day"] == 0) | (first_rows["is_labelled"] > rows["is_labelled"]))
-
-
 def _copy_first_rows(batch: EncodedBatch, first_rows: Rows, is_repeated: BoolArray) -> EncodedBatch:
     indexes = np.where(is_repeated[:, None], first_rows["indexes"], batch.indexes)
     is_timed = is_repeated & (first_rows["time_s"] >= 0)
@@ -140,6 +135,7 @@ class ReportJoin:
         self._waiting: dict[int, dict[object, Report]] = {}  # by id hash and by content
         self._waiting_count = 0
         self._arrived_transactions = dict(state.arrived_transactions)
+        self._control_counts = ControlCounts(state.control_counts)
         self.add_waiting_reports(state.waiting_reports)
 
     @property
@@ -175,7 +171,7 @@ class ReportJoin:
         times_s = batch.transaction_times
         times_s = np.where(times_s <= arrival_s + MAX_TIME_LEAD_S, times_s, -arrival_s)
         stored = self.store.create_rows(batch.id_hashes, times_s, batch.indexes, get_day(arrival_s))
-        stored["is_labelled"] = batch.labels != TRANSACTION
+        stored["source"] = batch.labels != TRANSACTION  # UNLABELLED or LABELLED
         if scores and self.is_stored(rows):
             stored["score"] = np.frombuffer(scores, np.uint8)
         return stored
@@ -185,6 +181,11 @@ class ReportJoin:
         rows = self.store.find_rows(id_hashes, last_day)
         rows["day"] *= rows["day"] >= self._first_day
         return rows
+
+    def start_batch(self, rows: PackedBatch, arrival_s: float, first_rows: Rows | None) -> None:
+        """Call with a whole batch that `is_stored`, before `add_transactions` gets any part."""
+        labels = np.frombuffer(rows.labels, np.uint8)
+        self._control_counts.add_batch(self.create_rows(rows, arrival_s), labels, first_rows)
 
     def add_transactions(
         self,
@@ -212,6 +213,7 @@ class ReportJoin:
             is_timely = instants_s > passed_times_s[1]
             exponents = np.ceil(compute_exponents(instants_s - share_times_s))
             is_before_store = (times_s >= 0) & (times_s <= self._store_start_s)
+            is_before_store &= batch.labels == TRANSACTION
             stored_rows["instant_index"] = np.select(
                 [is_before_store, is_timely], [0, exponents], NO_INSTANT
             )
@@ -220,10 +222,13 @@ class ReportJoin:
         if first_rows is not None:  # A copy that replaces a row keeps its score.
             np.copyto(stored_rows["score"], first_rows["score"], where=first_rows["day"] > 0)
         scores = stored_rows["score"].tobytes()
-        is_absent = is_new if first_rows is None else find_superseding_rows(stored_rows, first_rows)
+        self._control_counts.mark_rows_without_controls(stored_rows)
+        is_absent = is_new if first_rows is None else first_rows["day"] == 0
         # A fenced row gives way to the copy that is shared, whose report is shared too.
         is_first_claim = is_timely & (np.frombuffer(groups, np.uint8) <= RowGroup.LATE)
         is_absent = is_absent | (is_first_claim & (batch.labels == TRANSACTION))
+        if first_rows is not None and not is_absent.all():
+            is_absent |= self._prefer_copies(stored_rows, first_rows, ~is_absent)
         is_kept = is_absent & (batch.id_hashes != 0) & self.is_stored(rows)
         if self._waiting:
             indexes = self._release_reports(batch.id_hashes.tolist(), stored_rows)
@@ -240,6 +245,22 @@ class ReportJoin:
         is_kept &= ~is_new | (times_s < expiry_s)
         replacements = batch.select_rows(is_kept) if is_kept.any() else None
         return StoredRows(rows, training_labels, replacements, scores)
+
+    def _prefer_copies(self, rows: Rows, first_rows: Rows, is_copy: BoolArray) -> BoolArray:
+        """Return the copies that replace their `first_rows`, whose reports are never shared.
+
+        A labelled row has either claimed its report or no instant. The copy keeps the stored row's
+        day and gets no instant, so the choice changes neither its expiry nor what is shared.
+        """
+        is_local = (first_rows["instant_index"] == NO_INSTANT) | (
+            first_rows["source"] != UNLABELLED
+        )
+        is_copy = is_copy & is_local & self._control_counts.find_preferred_copies(rows, first_rows)
+        rows["day"][is_copy], rows["instant_index"][is_copy] = (
+            first_rows["day"][is_copy],
+            NO_INSTANT,
+        )
+        return is_copy
 
     def add_waiting_reports(self, reports: Sequence[Report]) -> None:
         for report in reports:
@@ -345,7 +366,8 @@ class ReportJoin:
         """Return the state, and the ids of the segments that only earlier states refer to."""
         store, obsolete_ids = self.store.create_checkpoint()
         reports, transactions = self._list_waiting_reports(), self._arrived_transactions.copy()
-        return JoinState(self._store_start_s, store, reports, transactions), obsolete_ids
+        counts = dict(self._control_counts.counts)
+        return JoinState(self._store_start_s, store, reports, transactions, counts), obsolete_ids
 
     def _list_waiting_reports(self) -> list[Report]:
         return [report for reports in self._waiting.values() for report in reports.values()]

@@ -15,6 +15,7 @@ from meshwell.local_features.labels import STATEMENT_DTYPE, LabelTable
 from meshwell.local_features.rows import (
     DAY_LIMIT,
     DAY_S,
+    REPLACING_SOURCE,
     RESENT_SOURCE,
     Layout,
     LocalRows,
@@ -165,10 +166,7 @@ class LocalFeatureModel:
             rows["indexes"], is_timed = encoded.indexes, encoded.transaction_times <= arrival_s
             rows["time_s"][is_timed] = encoded.transaction_times[is_timed]
             is_new = np.frombuffer(labels, np.uint8) == encoded.labels
-            sources = np.where(
-                is_new | (not is_resent), encoded.labels == LabelCode.TRANSACTION, RESENT_SOURCE
-            )
-            rows["key"] |= sources.astype(np.uint64)
+            rows["key"][~is_new] |= RESENT_SOURCE if is_resent else REPLACING_SOURCE
             is_new |= is_resent or is_replacement
             rows = rows[has_local_values(rows) & is_new & (encoded.labels < LabelCode.FRAUD_REPORT)]
             if len(rows):

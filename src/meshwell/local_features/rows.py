@@ -17,7 +17,7 @@ DAY_S, DAY_LIMIT = 86_400, 2**16
 # A row's key has 40 bits of its card's keyed hash and then 22 of its id's, so that a store that is
 # sorted by key yields each card's rows together. The last 2 bits are the source of this copy.
 CARD_MASK, SOURCE_MASK = 2**64 - 2**24, 3
-RESENT_SOURCE = 2  # A labelled row has 0, and an unlabelled transaction 1.
+REPLACING_SOURCE, RESENT_SOURCE = 1, 2  # The first copy has 0.
 MIN_RESENT_SHARE, MIN_USUAL_DAY_SHARE = 0.5, 0.1
 
 
@@ -107,10 +107,10 @@ def find_resent_days(original_counts: IntArray, resent_counts: IntArray) -> list
 
 
 def select_copies(rows: Rows, resent_days: Sequence[int]) -> IntArray:
-    """Return the sorted indexes of one copy of each row, whatever its label and order of arrival.
+    """Return the sorted indexes of one copy of each row, whatever its label.
 
-    It is the resent one, or else the transaction, or else the labelled row. Resent rows count only
-    on `resent_days`.
+    It is the resent one, or else the one that the join preferred, or else the first. Resent rows
+    count only on `resent_days`.
     """
     is_used = ~find_resent_rows(rows) | np.isin(compute_event_days(rows), resent_days)
     order = (~rows["key"] & SOURCE_MASK).argsort(kind="stable")
