@@ -1,7 +1,7 @@
 """The local model's states that the published releases stored, for test_upgrade_scores.py.
 
 To write them again, give the Python interpreter of each release:
-python -m tests.local_model.earlier_states PYTHON_0_2_0 PYTHON_0_3_0 PYTHON_0_4_0
+python -m tests.local_model.earlier_states PYTHON_0_2_0 PYTHON_0_3_0 PYTHON_0_4_0 PYTHON_0_5_0
 """
 
 import lzma
@@ -54,6 +54,9 @@ for rows in (EncodedBatch(*batch) for batch in batches):
     (model.restate_rows if is_restated else model.learn_rows)(rows, now_s)
     model.refit_model(prior), ids.update(rows.id_hashes.tolist())""",
 }
+TRAINING_SCRIPTS["0.5.0"] = TRAINING_SCRIPTS["0.4.0"]
+# These states have rows but no weights. Their logits are those after a restart.
+FITTED_NAMES = ["first-labelled", "labelled", "transactions reports false-reports"]
 
 
 @cache
@@ -122,6 +125,9 @@ def write_states(interpreters):
     }
     for names in ["transactions older-untimed-reports", *PARTLY_LABELLED_NAMES]:
         states["0.4.0"][names] = run_release("0.4.0", names)
+    for release in "0.4.0", "0.5.0":
+        stored = {names: run_release(release, names)[0] for names in FITTED_NAMES}
+        states[f"{release} fitted"] = {x: run_release(release, "", y) for x, y in stored.items()}
     PATH.write_bytes(lzma.compress(msgspec.msgpack.encode(states), preset=9))
 
 

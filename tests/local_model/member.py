@@ -8,7 +8,7 @@ from scipy.special import expit, logit
 
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.local_model import LocalModel
-from meshwell.migrations import migrate_local_model
+from meshwell.migrations import migrate_local_model, select_earlier_fit
 from meshwell.migrations.matching import match_stored_reports
 from tests.local_model.irregular_feeds import ADDED_FLAGS, create_join, join_batch, send_batch
 from tests.local_model.support import (
@@ -75,8 +75,10 @@ class Member:
         self.model = LocalModel(self.snapshot, SIZES, 0.003, migrated, self.missing_indexes)
         self.model.refit_model(self.snapshot)
         if migrated != state:  # An earlier release stored no transactions.
-            self.join, state = create_join(len(SIZES), wall_s), self.model.encode_state()
-            self.load_state(match_stored_reports(state, SIZES, 0.003, self.missing_indexes))
+            self.join, data = create_join(len(SIZES), wall_s), self.model.encode_state()
+            self.load_state(match_stored_reports(data, SIZES, 0.003, self.missing_indexes))
+            fit_earlier = select_earlier_fit(state, sum(SIZES), SIZES, 0.003)
+            self.model.continue_fit(self.snapshot, fit_earlier)
         return self
 
     def send_batch(self, batch, arrival_s):

@@ -5,7 +5,7 @@ import pytest
 from scipy.optimize import minimize
 from scipy.special import expit
 
-from meshwell.local_model.fit import BLEND_PRIORS, _fit_blend
+from meshwell.local_model.fit import BLEND_PRIORS, fit_blend
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -22,6 +22,6 @@ def test_blend_has_the_loss_of_a_reference_optimizer(seed):
         return (np.logaddexp(0, logits) - labels * logits).sum() + penalty
 
     expected = minimize(compute_loss, priors[:, 0], bounds=[(x, None) for x in priors[:, 3]])
-    blend = _fit_blend(features, priors, offsets, labels, np.ones_like(labels))
+    blend = fit_blend(features, priors, offsets, labels, np.ones_like(labels))
     assert (blend >= priors[:, 3] - 1e-6).all()
     assert compute_loss(blend) < expected.fun + 0.1

@@ -8,7 +8,12 @@ import pytest
 
 from meshwell.features import LabelCode
 from meshwell.local_model.sample import create_row_dtype
-from tests.local_model.earlier_states import PARTLY_LABELLED_NAMES, get_batches, load_states
+from tests.local_model.earlier_states import (
+    FITTED_NAMES,
+    PARTLY_LABELLED_NAMES,
+    get_batches,
+    load_states,
+)
 from tests.local_model.member import (
     NOW_S,
     PRIOR,
@@ -52,6 +57,32 @@ def check_quality(quality, expected, gain_share_tolerance=0.1):
 def test_upgrade_keeps_the_scores(release, names):
     expected = measure_logits(np.frombuffer(load_states()[release][names][1], "<f2").astype(float))
     check_quality(upgrade_member(release, names).measure_quality(), expected, 0.05)
+
+
+@pytest.mark.parametrize(
+    ("release", "names"),
+    [
+        ("0.2.0", "labelled"),
+        ("0.3.0", "labelled"),
+        *itertools.product(["0.4.0 fitted", "0.5.0 fitted"], FITTED_NAMES),
+    ],
+)
+def test_upgrade_keeps_each_score(release, names):
+    expected = np.frombuffer(load_states()[release][names][1], "<f2")
+    errors = abs(upgrade_member(release, names).compute_logits() - expected)
+    assert np.quantile(errors, 0.99) < 0.05
+
+
+@pytest.mark.parametrize("release", ["0.4.0 fitted", "0.5.0 fitted"])
+def test_new_rows_replace_the_earlier_fit_gradually(release):
+    members = upgrade_member(release, "labelled"), Member().send_rows(*get_batches("labelled"))
+    rows, differences = create_history(30_000, NOW_S, seed=3), []
+    for start in range(0, rows.row_count, 5_000):
+        batch = rows.select_rows(slice(start, start + 5_000))
+        logits = [x.send_rows(batch, arrival_s=NOW_S + 30_000).compute_logits() for x in members]
+        differences.append(np.std(logits[0] - logits[1]))
+    assert differences[0] > differences[2] > 0.001 > differences[-1]
+    assert msgspec.msgpack.decode(members[0].model.encode_state())["carried"] is None
 
 
 @pytest.mark.parametrize("names", PARTLY_LABELLED_NAMES[:2])
@@ -134,7 +165,7 @@ def test_transactions_that_are_resent_after_their_ids_expired_count_once():
     )
 
 
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.4.0 fitted", "0.5.0 fitted"])
 def test_retractions_clear_a_terminal_that_was_reported_before_the_upgrade(release):
     member = upgrade_member(release, "transactions reports false-reports")
     assert member.measure_terminal_factor() > 20

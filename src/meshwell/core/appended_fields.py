@@ -18,6 +18,7 @@ from meshwell.features.schema import compute_missing_indexes
 from meshwell.learning.stored_model import extend_checkpoint
 from meshwell.local_features import LocalRows
 from meshwell.local_model import formats, sample
+from meshwell.local_model.carried import CarriedWeights
 from meshwell.local_model.upgrade_checks import SnapshotCheck
 from meshwell.privacy.row_buffer import RowBufferState, RowSegmentLayout, create_row_dtype
 from meshwell.storage.records import pad_rows
@@ -108,7 +109,10 @@ class FieldAppender:
         if check := state.snapshot_check:
             stale_snapshot = check.stale_snapshot and check.stale_snapshot + zeros
             check = SnapshotCheck(stale_snapshot, check.fraud_shares + zeros, check.max_logit)
-        state = replace(state, inherited=model, snapshot_check=check, **rows)
+        if carried := state.carried:
+            weights = carried.earlier_weights + zeros, carried.fitted_weights + zeros
+            carried = CarriedWeights(*weights, carried.row_count)
+        state = replace(state, inherited=model, snapshot_check=check, carried=carried, **rows)
         state = replace(state, row_counts=row_counts.tobytes())
         return msgspec.msgpack.encode(state)
 

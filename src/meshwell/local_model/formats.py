@@ -6,6 +6,7 @@ from typing import Final, Literal
 import msgspec
 from msgspec.structs import replace
 
+from meshwell.local_model.carried import CarriedWeights
 from meshwell.local_model.inherited import InheritedModel
 from meshwell.local_model.sample import create_row_dtype
 from meshwell.local_model.upgrade_checks import IncompleteHistory, SnapshotCheck
@@ -35,6 +36,7 @@ class State(msgspec.Struct, frozen=True):
     snapshot_check: SnapshotCheck | None = None
     # uint64, of the sampled frauds and retractions whose transactions an earlier release lacked
     unjoined_keys: bytes = b""
+    carried: CarriedWeights | None = None
 
 
 def pack_state(state: State, field_count: int) -> bytes:

@@ -133,7 +133,7 @@ def _limit_merchant_evidence(rows: TrainingSet) -> Float32Array:
     """Return factors by row that limit one merchant's flood or burst in the blend."""
     ordinary_count = min(RECENT_SHARE * (rows.evidence @ rows.is_ordinary), MAX_RECENT_FRAUD_COUNT)
     counts = np.bincount(rows.sources, rows.evidence * ~rows.is_ordinary)
-    flood_counts = _count_simultaneous_floods(rows)
+    flood_counts = count_simultaneous_floods(rows)
     others = ordinary_count + RECENT_SHARE * (counts.sum() - flood_counts * counts).clip(0)
     limits = (
         MIN_MERCHANT_FRAUD_COUNT / flood_counts + MAX_BLEND_MERCHANT_SHARE * others
@@ -141,7 +141,7 @@ def _limit_merchant_evidence(rows: TrainingSet) -> Float32Array:
     return np.asarray(limits / np.maximum(limits, counts), np.float32)[rows.sources]
 
 
-def _count_simultaneous_floods(rows: TrainingSet) -> Float64Array:
+def count_simultaneous_floods(rows: TrainingSet) -> Float64Array:
     """Return by source how many floods share its blocks, and at least 1. They are one event."""
     is_flood, positions = rows.is_fraud & rows.is_flood, (~rows.is_fraud).cumsum()
     blocks = positions[is_flood] * BLOCK_COUNT // (positions[-1] + 1)

@@ -13,8 +13,10 @@ from msgspec.structs import replace
 
 from meshwell.arrays import Float32Array
 from meshwell.features import LabelCode
+from meshwell.local_model.model import EarlierFit
 from meshwell.local_model.upgrade_checks import IncompleteHistory
 from meshwell.migrations import version_1, version_2, version_3, version_4
+from meshwell.migrations.ridge import fit_earlier_weights
 from meshwell.privacy.ledger_record import LedgerRecord, decode_current_record
 from meshwell.storage.records import RECORD_VERSION, RecordError
 
@@ -57,6 +59,19 @@ def migrate_log_record(data: bytes, ledger_time_s: float) -> bytes:
     return _apply_steps(data, {**steps, 3: convert_version_3})
 
 
+def _read_local_version(data: bytes, parameter_count: int) -> int:
+    is_headerless = len(data) == 16 * (parameter_count + 1)
+    return 1 if is_headerless else msgspec.msgpack.decode(data, type=_Header).version
+
+
+def select_earlier_fit(
+    data: bytes, stored_parameter_count: int, field_sizes: Sequence[int], base_rate: float
+) -> EarlierFit | None:
+    """Return the fit that gave the weights of the local model `data`, unless it has them."""
+    version = _read_local_version(data, stored_parameter_count)
+    return partial(fit_earlier_weights, version, field_sizes, base_rate) if version > 2 else None
+
+
 def migrate_local_model(
     data: bytes,
     snapshot: Float32Array,
@@ -66,9 +81,7 @@ def migrate_local_model(
 ) -> bytes:
     """Return `data` for `LocalModel`. `is_snapshot_stale` applies to version 1 only."""
     try:
-        is_headerless = len(data) == 16 * (len(snapshot) + 1)
-        version = 1 if is_headerless else msgspec.msgpack.decode(data, type=_Header).version
-        check = None
+        version, check = _read_local_version(data, len(snapshot)), None
         match version:
             case 1:
                 arguments = data, snapshot, field_sizes, is_snapshot_stale
