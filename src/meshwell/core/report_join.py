@@ -260,7 +260,7 @@ class ReportJoin:
             first_rows["day"][is_copy],
             NO_INSTANT,
         )
-        return is_copy
+        return np.asarray(is_copy)
 
     def add_waiting_reports(self, reports: Sequence[Report]) -> None:
         for report in reports:

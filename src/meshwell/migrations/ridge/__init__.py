@@ -119,7 +119,7 @@ def _fit_rows(
     shares = [_compute_fraud_shares(row_shares, snapshot + x.weights, sizes) for x in (past, full)]
     ratios = [
         compute_log_ratios(rows, field, (past, full), shares, row_shares, start, delay_s)
-        for field in fields
+        for field in fields.tolist()
     ]
     inputs = [np.ones_like(offsets), past.logits - offsets, past_alone.logits - offsets]
     inputs += list(past.weights[rows.indexes[:, fields].T])
@@ -156,4 +156,4 @@ def _fit_rows(
     )
     if shortfall > 0:
         add_shortfall(rows, values, offsets, shortfall)
-    return values
+    return np.asarray(values)

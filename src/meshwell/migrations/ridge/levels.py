@@ -74,7 +74,9 @@ def estimate_shortfall(
     counts = rows.counts[start:] * ~rows.is_flood[start:]
     level, floor = (sum_scores(counts, item) for item in (logits, snapshot_logits[start:]))
     if version == 3:
-        ratio = sum_scores(rows.weights, snapshot_logits) / (rows.weights @ rows.is_fraud + 1e-9)
+        ratio = sum_scores(rows.weights, snapshot_logits) / float(
+            rows.weights @ rows.is_fraud + 1e-9
+        )
         floor = min(floor, ratio * level) if np.ptp(snapshot_logits) else level
     elif snapshot_logits.std() <= MIN_TRAINED_DEVIATION:
         label_count = float(rows.evidence @ (rows.codes == LabelCode.FRAUD.value))
