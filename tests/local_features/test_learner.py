@@ -176,12 +176,18 @@ def test_term_is_equal_before_and_after_ingest_and_in_any_batches(member, monkey
     assert_equal_terms(member.score_rows(later, ["transaction_id"]), before)
 
 
-def test_arriving_batch_gets_the_terms_of_a_request_and_leaves_no_row(member):
+@pytest.mark.parametrize("max_count", [300, 10**6])
+def test_arriving_batch_gets_the_terms_of_a_request_and_leaves_no_row(
+    member, monkeypatch, max_count
+):
     later = create_history()[1]
+    monkeypatch.setattr(model, "MAX_ARRIVAL_COUNT", max_count)
     batch = member.encode_rows(later, RowKind.LABELLED)
-    terms = finish_steps(member.model.score_rows(batch, GENESIS_TIME_S, is_request=False))
+    steps = member.model.score_arrivals(batch, GENESIS_TIME_S, np.arange(batch.row_count))
+    indexes, terms = finish_steps(steps)
+    assert len(set(indexes.tolist())) == min(max_count, batch.row_count) > 100
     assert member.model.create_checkpoint()[0].scored_rows == b""
-    assert_equal_terms(terms, member.score_rows(later))
+    assert_equal_terms(terms, member.score_rows(later)[indexes])
 
 
 def test_scored_burst_counts_until_its_cards_feed_has_passed_it(member, monkeypatch):

@@ -15,6 +15,7 @@ from meshwell.client import Scorer
 from meshwell.features import BENCHMARK_FEATURES
 from meshwell.features.batch import RESEND_PRODUCER_PREFIX
 from meshwell.importer import ReadOptions
+from meshwell.local_features.model import MAX_ARRIVAL_COUNT
 from meshwell_testbed.backtest.clock import create_clock
 from meshwell_testbed.backtest.figures import compute_ranking_quality
 from meshwell_testbed.backtest.history import HistoryFiles, read_history
@@ -131,6 +132,11 @@ def test_quality_includes_the_terms(tmp_path, table):
         client.put_batch("nightly", 0, rows, kind="transactions")
         assert client.get_status()["local_features"]["recent_score_count"] == is_recent.sum()
         day = client.get_quality(0.3, period="day")["periods"][-2]
+        bulk = table[is_recent].sample(20_000, replace=True, random_state=0)
+        bulk = bulk.drop(columns="is_fraud").assign(transaction_id=10**9 + np.arange(20_000))
+        for _ in range(2):  # The retry is not scored.
+            client.put_batch("nightly", 1, bulk.to_dict("list"), kind="transactions")
+            assert client.get_quality()["unevaluated_row_count"] == 20_000 - MAX_ARRIVAL_COUNT
     is_in_day = np.array(rows["event_time"]) // DAY_S == day["start_s"] // DAY_S
     full_count, base_count = (
         (np.array(values)[is_in_day] >= day["threshold"]).sum()

@@ -81,6 +81,11 @@ class Member:
             self.model.continue_fit(self.snapshot, fit_earlier)
         return self
 
+    def remove_carried_weights(self):
+        """Then the scores of an upgraded model depend only on its rows."""
+        state = msgspec.msgpack.decode(self.model.encode_state())
+        return self.load_state(msgspec.msgpack.encode(state | {"carried": None}))
+
     def send_batch(self, batch, arrival_s):
         join_batch(self.join, batch, arrival_s, self.train_rows)
 

@@ -443,4 +443,6 @@ def test_reports_under_other_ids_count_above_three_times_the_declared_rate_after
 def test_third_of_the_reports_with_matching_ids_keeps_the_others_after_an_upgrade():
     rows, reports = create_quarter()
     reports.id_hashes[reports.event_times.argsort()[:-120]] += np.uint64(1)
-    check_quality(MemberWithoutJoin().send_rows(remove_labels(rows), reports).upgrade_model())
+    member = MemberWithoutJoin().send_rows(remove_labels(rows), reports).upgrade_model()
+    assert member.measure_quality().level == pytest.approx(0.5985, rel=0.01)  # as in 0.5.0
+    check_quality(member.remove_carried_weights())

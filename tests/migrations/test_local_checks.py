@@ -58,11 +58,9 @@ def test_history_that_was_stored_whole_is_complete(version, names):
 
 @pytest.mark.parametrize("names", ["labelled", "transactions reports", *PARTLY_LABELLED_NAMES])
 def test_state_of_version_4_keeps_its_rows_exactly(names):
-    """Without the weights of the earlier fit, the scores depend only on the rows."""
     member = Member().send_rows(*get_batches(names))
     expected = member.load_state(member.model.encode_state()).compute_logits()
-    state = msgspec.msgpack.decode(reload_as_version(member, 4).model.encode_state())
-    member.load_state(msgspec.msgpack.encode(state | {"carried": None}))
+    member = reload_as_version(member, 4).remove_carried_weights()
     assert np.array_equal(member.compute_logits(), expected)
 
 

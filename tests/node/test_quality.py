@@ -6,12 +6,14 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from meshwell.client import ApiError, Scorer
 from meshwell.client.scorer import save_snapshot
+from meshwell.core.quality import QualityCounts, QualityState
 from meshwell.features import BENCHMARK_FEATURES, RowEncoder, RowKind
-from meshwell.node.model_api import ModelApi
+from meshwell.node.model_api import MAX_SCORING_BATCH_COUNT, ModelApi
 from meshwell_testbed.backtest.member_model import finish_steps
 from tests.features.samples import format_csv
 from tests.node.support import generate_columns, generate_rows, run_cluster, send_request
@@ -138,23 +140,31 @@ def test_large_labelled_feed_is_sampled_and_scored_before_it_trains(tmp_path):
         assert report["recent"]["mean_score"] == pytest.approx(score, 0.04)
 
 
-def test_batches_are_not_evaluated_while_the_trees_have_too_many_rows():
-    def score_rows(batch, *_):
+def test_rows_that_the_trees_have_no_time_for_are_counted():
+    def score_arrivals(batch, wall_s, indexes):
         yield
-        return np.zeros(batch.row_count)
+        return indexes[:10], np.zeros(10)
 
     learner = SimpleNamespace(
         wall_s=1.8e9,
         can_score=True,
         compute_logits=lambda indexes, use_snapshot: np.zeros(len(indexes)),
-        local_features=SimpleNamespace(has_trees=True, score_rows=score_rows),
+        local_features=SimpleNamespace(has_trees=True, score_arrivals=score_arrivals),
+        quality=QualityCounts(QualityState()),
+        evaluation_interval=1,
     )
     encoder = RowEncoder(BENCHMARK_FEATURES)
     api = ModelApi(learner, SimpleNamespace(pinned_id=None), encoder, None)
-    batch = encoder.encode_columns(create_columns(0, 1.8e9, 50_000))
-    jobs = [api.score_new_rows(batch.pack_columns()) for _ in range(4)]
-    next(jobs[0]), next(jobs[1])
-    assert [len(finish_steps(jobs[index])) for index in (2, 0, 3)] == [0, 50_000, 50_000]
+    batch = replace(
+        encoder.encode_columns(create_columns(0, 1.8e9, 100)).pack_columns(), local_codes=b"0"
+    )
+    *jobs, refused_job, later_job = (
+        api.score_new_rows(batch) for _ in range(MAX_SCORING_BATCH_COUNT + 2)
+    )
+    list(map(next, jobs))
+    results = [finish_steps(job) for job in (refused_job, jobs[0], later_job)]
+    assert [len(codes) - codes.count(0) for codes in results] == [0, 10, 10]
+    assert api.create_quality_report(0).unevaluated_row_count == 100 + 90 + 90
 
 
 def test_explanations_have_the_values_that_were_sent(tmp_path):

@@ -1,8 +1,8 @@
 """Joins each fraud report and retraction with the transaction that has its id.
 
 A report that has no transaction waits here. Like the store, the waiting reports follow from the
-batch log. Whether a report is shared, and with which features, depends only on rows with its id, the
-clocks and the settings.
+batch log. Whether a report is shared, and with which features, depends only on rows with its id,
+the clocks and the settings.
 """
 
 import math

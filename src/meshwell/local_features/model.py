@@ -7,7 +7,7 @@ from itertools import islice
 import msgspec
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array
+from meshwell.arrays import Float32Array, Float64Array, IntArray
 from meshwell.features import EncodedBatch, FeatureSpec, LabelCode, PackedBatch
 from meshwell.features.local_columns import LocalColumns
 from meshwell.local_features.history import HISTORY_DTYPE, CardHistory, CardIndex, select_history
@@ -32,6 +32,7 @@ from meshwell.local_features.training import FeatureTable, Fit, Sampler, fit_tre
 from meshwell.local_features.trees import TREE_DTYPE
 from meshwell.storage import StorageError
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
+from meshwell.storage.transaction_segments import Rows
 
 # Memory has the rows of this many days before the newest one, or all rows if they are few.
 INDEXED_DAY_COUNT, MAX_FULLY_INDEXED_ROW_COUNT = 45, 2_000_000
@@ -44,6 +45,7 @@ MAX_FIT_TIME_SHARE = 0.1  # while rows keep arriving
 STEPS_PER_TASK = 16  # so that a fit delays no refit of the local model
 RECENT_SCORE_COUNT = 20_000
 ROWS_PER_STEP = 100  # of a request for scores; a few milliseconds
+MAX_ARRIVAL_COUNT = 5_000  # of a batch, which is acknowledged only after they are scored
 FitSteps = Iterator[Callable[[], None] | None]  # The last one applies the fit.
 
 
@@ -180,40 +182,57 @@ class LocalFeatureModel:
             encoded, is_replacement, merchant_field, day
         )
 
-    def score_rows(
-        self, batch: PackedBatch, wall_s: float, is_request: bool = True
-    ) -> Generator[None, None, Float64Array]:
-        """Return each row's term, or NaN if it lacks what the trees need.
-
-        Later scores see the rows of a request for scores. Other rows change nothing.
-        """
-        terms, is_new_card = np.full(batch.row_count, np.nan), np.zeros(batch.row_count, bool)
+    def score_rows(self, batch: PackedBatch, wall_s: float) -> Generator[None, None, Float64Array]:
+        """Return each row's term, or NaN if it lacks what the trees need. Later scores see it."""
+        terms, new_card_count = np.full(batch.row_count, np.nan), 0
         if batch.local_codes:
-            rows = create_rows(batch, self._layout, self._key, wall_s)
-            rows["time_s"][np.isnan(rows["time_s"])] = wall_s  # for the merchant's frauds
-            queries = select_history(rows, self._table.merchant_field)
-            card_rows, is_recorded, index = queries[rows["has_card"]], True, CardIndex()
+            rows, is_recorded = self._create_queries(batch, wall_s), True
+            card_rows = select_history(rows[rows["has_card"]], self._table.merchant_field)
             for start in range(0, len(card_rows), ROWS_PER_STEP):
                 if start:
                     yield
-                if is_request:
-                    is_recorded &= self._history.add_scored_rows(card_rows[start:][:ROWS_PER_STEP])
-                else:
-                    index.add_rows(card_rows[start:][:ROWS_PER_STEP])
-            for start in range(0, len(rows), ROWS_PER_STEP):
-                if start:
-                    yield
-                if is_recorded and (fit := self._fit) and fit.trees:
-                    part, frauds = slice(start, start + ROWS_PER_STEP), self._labels.merchant_frauds
-                    history, day_counts = self._history.compute_features(queries[part], index)
-                    terms[part] = self._table.compute_terms(
-                        fit, rows[part], history, day_counts, frauds
-                    )
-                    is_new_card[part] = rows["has_card"][part] & (history[:, :2] == 0).all(1)
-        if self.has_trees and is_request:
-            self._score_counts += len(terms), np.isnan(terms).sum(), is_new_card.sum()
+                is_recorded &= self._history.add_scored_rows(card_rows[start:][:ROWS_PER_STEP])
+            if is_recorded:
+                terms, new_card_count = yield from self._compute_terms(rows)
+        if self.has_trees:
+            self._score_counts += len(terms), np.isnan(terms).sum(), new_card_count
             self._score_counts //= 1 + self._score_counts[0] // RECENT_SCORE_COUNT
         return terms
+
+    def score_arrivals(
+        self, batch: PackedBatch, wall_s: float, indexes: IntArray
+    ) -> Generator[None, None, tuple[IntArray, Float64Array]]:
+        """Return up to MAX_ARRIVAL_COUNT of the row `indexes`, and their terms. Nothing changes.
+
+        They are those with the lowest keys: a sample of the cards that no label affects.
+        """
+        rows, index = self._create_queries(batch, wall_s), CardIndex()
+        indexes = indexes[rows["key"][indexes].argsort()[:MAX_ARRIVAL_COUNT]]
+        is_needed = rows["has_card"] & (rows["key"] >> 24 <= rows["key"][indexes[-1]] >> 24)
+        index.add_rows(select_history(rows[is_needed], self._table.merchant_field))
+        return indexes, (yield from self._compute_terms(rows[indexes], index))[0]
+
+    def _create_queries(self, batch: PackedBatch, wall_s: float) -> Rows:
+        rows = create_rows(batch, self._layout, self._key, wall_s)
+        rows["time_s"][np.isnan(rows["time_s"])] = wall_s  # for the merchant's frauds
+        return rows
+
+    def _compute_terms(
+        self, rows: Rows, *batch: CardIndex
+    ) -> Generator[None, None, tuple[Float64Array, int]]:
+        """Also return the number of rows whose card has no earlier row."""
+        terms, new_card_count, order = np.full(len(rows), np.nan), 0, rows["key"].argsort()
+        for start in range(0, len(rows), ROWS_PER_STEP):
+            if start:
+                yield
+            if (fit := self._fit) and fit.trees:
+                part = rows[indexes := order[start:][:ROWS_PER_STEP]]  # It has few cards.
+                queries = select_history(part, self._table.merchant_field)
+                history, day_counts = self._history.compute_features(queries, *batch)
+                frauds = self._labels.merchant_frauds
+                terms[indexes] = self._table.compute_terms(fit, part, history, day_counts, frauds)
+                new_card_count += int((part["has_card"] & (history[:, :2] == 0).all(1)).sum())
+        return terms, new_card_count
 
     def advance_time(self, expiry_limit_s: float) -> None:
         first_day = int(expiry_limit_s / DAY_S) - self._horizon_day_count

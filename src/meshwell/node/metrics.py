@@ -265,6 +265,9 @@ def _collect_quality(report: QualityReport) -> Iterator[Metric]:
     trends = {name: name == report.trend for name in ("better", "worse", "unchanged")}
     help_text = "1 for the change of the recall from the previous to the recent window."
     yield _create_labelled_gauge("meshwell_quality_trend", help_text, "trend", trends)
+    help_text = "Recent rows that were not evaluated, for lack of time or of a model."
+    count = report.unevaluated_row_count
+    yield CounterMetricFamily("meshwell_quality_unevaluated_rows", help_text, count)
 
 
 def _create_labelled_gauge(

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable, Coroutine, Generator
+from typing import Any
 
 import numpy as np
 
@@ -27,13 +28,18 @@ from meshwell.node.http_messages import (
     Response,
     create_json_response,
 )
-from meshwell.node.quality_report import DEFAULT_ALERT_RATE, PERIOD_LENGTHS_S, create_quality_report
+from meshwell.node.quality_report import (
+    DEFAULT_ALERT_RATE,
+    PERIOD_LENGTHS_S,
+    QualityReport,
+    create_quality_report,
+)
 from meshwell.node.scoring import ScoreRequest, encode_numbers
 from meshwell.node.served_models import ServedModels
 
 LISTED_MODEL_COUNT = 100
 # Of batches that the trees score at once. Further ones are not evaluated, so that none times out.
-MAX_SCORING_ROW_COUNT = 100_000
+MAX_SCORING_BATCH_COUNT = 8
 
 
 class ModelApi:
@@ -47,7 +53,7 @@ class ModelApi:
         self._learner, self._models, self._encoder = learner, models, encoder
         self._spec_hash, self._convert_error = encoder.spec.compute_hash(), convert_error
         self._tasks: set[asyncio.Task[None]] = set()  # The event loop has only weak references.
-        self._scoring_row_count = 0
+        self._scoring_batch_count = self._unevaluated_row_count = 0
 
     def score_rows(self, request: Request, respond: Responder) -> Job:
         score, learner = ScoreRequest(request, self._encoder), self._learner
@@ -73,34 +79,44 @@ class ModelApi:
     def score_new_rows(self, rows: PackedBatch) -> Generator[None, None, bytes]:
         """Return `BatchRequest.scores`: what `score_rows` gives now, before the rows train."""
         learner, batch = self._learner, rows.unpack_columns()
-        if not (is_evaluated := find_evaluated_rows(batch, learner.wall_s)).any():
+        if not len(indexes := np.flatnonzero(find_evaluated_rows(batch, learner.wall_s))):
             return b""
+        codes, row_count = np.zeros(rows.row_count, np.uint8), len(indexes)
         if self._models.pinned_id:
-            logits = self._models.get_model("local").compute_logits(batch.indexes)
-        elif learner.can_score and self._scoring_row_count < MAX_SCORING_ROW_COUNT:
-            logits = learner.compute_logits(batch.indexes, use_snapshot=False)
-            if learner.local_features.has_trees:
-                self._scoring_row_count += rows.row_count
-                try:
-                    terms = yield from learner.local_features.score_rows(rows, time.time(), False)
-                finally:
-                    self._scoring_row_count -= rows.row_count
-                logits += np.nan_to_num(terms)
-        else:
+            logits = self._models.get_model("local").compute_logits(batch.indexes[indexes])
+        elif not learner.can_score or self._scoring_batch_count >= MAX_SCORING_BATCH_COUNT:
+            self._unevaluated_row_count += row_count
             return b""
-        return (encode_scores(logits) * is_evaluated).tobytes()
+        else:
+            terms = np.zeros(row_count)
+            if rows.local_codes and learner.local_features.has_trees:
+                self._scoring_batch_count += 1
+                try:
+                    steps = learner.local_features.score_arrivals(rows, time.time(), indexes)
+                    indexes, terms = yield from steps
+                finally:
+                    self._scoring_batch_count -= 1
+            logits = learner.compute_logits(batch.indexes[indexes], False) + np.nan_to_num(terms)
+        codes[indexes] = encode_scores(logits)
+        self._unevaluated_row_count += row_count - len(indexes)
+        return codes.tobytes()
+
+    def create_quality_report(self, maturity_s: float, *options: Any) -> QualityReport:
+        """`options` are the further arguments of `create_quality_report`."""
+        learner = self._learner
+        report = create_quality_report(learner.quality, learner.wall_s, maturity_s, *options)
+        report.batch_interval = learner.evaluation_interval
+        report.unevaluated_row_count = self._unevaluated_row_count
+        return report
 
     def get_quality(self, request: Request, respond: Responder) -> None:
         target, learner = request.target, self._learner
         text = target.query.get("maturity_s")
-        report = create_quality_report(
-            learner.quality,
-            learner.wall_s,
+        report = self.create_quality_report(
             learner.label_maturity_s if text is None else parse_integer("maturity_s", text),
             parse_share(target, "alert_rate", DEFAULT_ALERT_RATE),
             PERIOD_LENGTHS_S.get(parse_choice(target, "period", ("auto", *PERIOD_LENGTHS_S))),
         )
-        report.batch_interval = learner.evaluation_interval
         respond(create_json_response(report))
 
     def get_snapshot(self, request: Request, respond: Responder) -> Job:

@@ -64,6 +64,7 @@ class QualityReport(Struct):
     calibration: list[ScoreRange]
     periods: list[QualityWindow]
     batch_interval: int = 1
+    unevaluated_row_count: int = 0  # since the start, for lack of time or of a model
 
 
 def create_quality_report(

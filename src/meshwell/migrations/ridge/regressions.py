@@ -83,7 +83,9 @@ def compute_log_ratios(
     own_shares = 1 / (1 + SMOOTHING_ROW_COUNT / (row_shares * len(times)))
     expected = [terms * ~is_report * apply_sigmoid(item.logits)[sources] for item in regressions]
     mixtures = [(terms * is_report, np.ones_like(own_shares), 0 * own_shares)]
-    mixtures += [(x, own_shares, (1 - own_shares) * y) for x, y in zip(expected, fraud_shares)]
+    mixtures += [
+        (x, own_shares, (1 - own_shares) * y) for x, y in zip(expected, fraud_shares, strict=True)
+    ]
 
     def count_frauds(queries: IndexArray, ends: IntArray, scale: Float64Array) -> Float64Array:
         counts = [
