@@ -58,3 +58,8 @@ Verifying all 5,000 cards takes 2 to 3 s. `apply` does that in its own process, 
 that was copied into place and has thousands of new cards. That stays, because the file may hold a revocation.
 
 The roster itself takes 9 MB more than one of 600 members, 5 MB of them for its cards. Not done: to read certificates from the file on demand, which the event loop must not do.
+
+## 5,000 real learners
+
+One machine runs at most 1,000 learners on time, and the simulator has no sockets or disks. The question for 40 machines of 8 cores: with wide-area delays, a partition, a power loss of four machines and a signed
+roster change, do 5,000 learners keep every promise, and what do they send and how long do their requests take? It is asked once to find faults, and again on the release's code.
