@@ -191,15 +191,7 @@ class WindowMechanism:
     def retain_windows(self, start_s: float) -> IntArray:
         """Discard the windows that a process may have closed by `start_s`, and return them."""
         self._group_sums[:] = self._age_sums[:] = 0
-        return self._discard_windows(~(self._hold_times_s > start_s))
-
-    def discard_missed_holds(self, start_s: float) -> IntArray:
-        """Discard the windows whose hold ended between `time_s` and `start_s`, and return them."""
-        hold_times_s = self._hold_times_s
-        return self._discard_windows((self.time_s < hold_times_s) & (hold_times_s <= start_s))
-
-    def _discard_windows(self, is_discarded: BoolArray) -> IntArray:
-        indexes = np.flatnonzero(is_discarded)
+        indexes = np.flatnonzero(~(self._hold_times_s > start_s))
         self.discard_rows(indexes)
         self._hold_times_s[indexes] = 0
         return indexes

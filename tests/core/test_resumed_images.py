@@ -1,0 +1,62 @@
+"""A memory image repeats no output of its original, whichever of its clocks show the gap."""
+
+import pytest
+
+from tests.core.network import Network
+from tests.core.test_absent_clocks import cut_links
+
+
+def record_closed_windows(network):
+    """Return a list that receives the index of each window that learner 0 closes with rows."""
+    mechanism, closed_indexes = network.learners[0]._gate._mechanism, []
+    release_sums = mechanism._release_sums
+
+    def record_release(all_sums, indexes):
+        if all_sums is mechanism._sums:
+            closed_indexes.extend(indexes[all_sums[indexes].any(1)].tolist())
+        return release_sums(all_sums, indexes)
+
+    mechanism._release_sums = record_release
+    return closed_indexes
+
+
+def resume_image(image, original, advanced_clocks):
+    if advanced_clocks == "all":
+        image.time_s = original.time_s
+    else:
+        image.wall_errors_s = dict.fromkeys(image.learners, original.time_s - image.time_s)
+
+
+@pytest.mark.parametrize("advanced_clocks", ["all", "wall"])
+@pytest.mark.parametrize("gap_round_count", [25, 1500])
+def test_image_repeats_no_open_sum(tmp_path, advanced_clocks, gap_round_count):
+    original, image = networks = [Network(tmp_path / name, 3) for name in ("original", "image")]
+    for network in networks:
+        network.run_rounds(700)
+        network.send_rows(network.create_rows([1]))
+        while not network.shared_rows:
+            network.run_rounds(1)
+    original_indexes, image_indexes = map(record_closed_windows, networks)
+    original.run_rounds(gap_round_count)
+    resume_image(image, original, advanced_clocks)
+    image.run_rounds(1500)
+    assert original_indexes
+    assert not set(original_indexes) & set(image_indexes)
+
+
+@pytest.mark.parametrize("advanced_clocks", ["all", "wall"])
+def test_image_repeats_no_deferred_row(tmp_path, advanced_clocks):
+    original, image = networks = [Network(tmp_path / name, 3) for name in ("original", "image")]
+    for network in networks:
+        network.run_rounds(700)
+        cut_links(network, [1, 2])
+        network.run_rounds(50)
+        network.send_rows(network.create_rows([1]))
+        network.run_rounds(100)
+        assert not network.shared_rows
+        cut_links(network, [])
+    original.run_rounds(600)
+    resume_image(image, original, advanced_clocks)
+    image.run_rounds(600)
+    assert len(original.shared_rows) == 1
+    assert not image.shared_rows
