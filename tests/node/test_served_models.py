@@ -128,6 +128,25 @@ def test_invalid_values_score_as_missing_in_every_format(tmp_path):
             client.score(Body(b'[{"amount": 1'), on_invalid="missing")
 
 
+def test_numbers_that_cannot_be_converted_score_as_missing(tmp_path):
+    with (
+        run_cluster(tmp_path, 1, has_local_features=True) as cluster,
+        cluster.members[0].create_client() as client,
+    ):
+        for name, number in [
+            ("transaction_id", "1.2345678E7"),
+            ("card_id", "1.2345678E7"),
+            ("card_id", "9" * 5_000),
+            ("amount", "9" * 5_000),
+        ]:
+            body = Body(
+                json.dumps([ROWS[0] | {name: "NUMBER"}]).replace('"NUMBER"', number).encode()
+            )
+            assert client.score(body, on_invalid="missing").invalid_rows == {name: [0]}
+            with pytest.raises(ApiError, match=name):
+                client.score(body)
+
+
 class ChangingLearner(SimpleNamespace):
     change_count = 0
 

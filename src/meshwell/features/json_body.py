@@ -6,13 +6,9 @@ from collections.abc import Generator
 from functools import partial
 
 from meshwell.features.batch import EVENT_TIME_COLUMN, EarlierIdHash, PackedBatch
-from meshwell.features.errors import (
-    InputTooLargeError,
-    InvalidInputError,
-    InvalidValueError,
-)
+from meshwell.features.errors import InputTooLargeError, InvalidInputError
 from meshwell.features.rules import Role
-from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value
+from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value, reject_value
 from meshwell.features.spelling import DecimalMark
 from meshwell.native import _encoder
 
@@ -36,10 +32,15 @@ def _convert_deferred(
     text: bytes,
 ) -> int:
     rule = schema.rules[column_index]
-    value = _decode_value(text or b"null")
+    try:
+        value = _decode_value(text or b"null")
+    except (json.JSONDecodeError, UnicodeDecodeError):
+        raise
+    except ValueError:  # `int` refuses over 4,300 digits.
+        return reject_value(rule, row_index, "the number has too many digits", schema.invalid_rows)
     if rule.role is Role.ID and isinstance(value, float) and b"e" in text.lower():
         reason = "a number with an exponent may be rounded; send the id as text"
-        raise InvalidValueError(row_index, rule.name, reason)
+        return reject_value(rule, row_index, reason, schema.invalid_rows)
     return convert_value(
         rule, row_index, value, DecimalMark.ASSUMED_POINT, earlier_id_hashes, schema.invalid_rows
     )

@@ -131,6 +131,16 @@ def create_column_rules(
     return {rule.name: rule for rule in get_row_schema(spec, kind, True, local_columns).rules}
 
 
+def reject_value(
+    rule: ColumnRule, row_index: int, reason: str, invalid_rows: dict[str, list[int]] | None
+) -> int:
+    """Add the row to `invalid_rows` and return the missing code, or raise InvalidValueError."""
+    if invalid_rows is None:
+        raise InvalidValueError(row_index, rule.name, reason) from None
+    invalid_rows.setdefault(rule.name, []).append(row_index)
+    return rule.compute_code(None)
+
+
 def convert_value(
     rule: ColumnRule,
     row_index: int,
@@ -143,10 +153,7 @@ def convert_value(
     try:
         code = rule.compute_code(rule.parse_value(value, decimal_mark))
     except ValueError as error:
-        if invalid_rows is None:
-            raise InvalidValueError(row_index, rule.name, str(error)) from None
-        invalid_rows.setdefault(rule.name, []).append(row_index)
-        return rule.compute_code(None)
+        return reject_value(rule, row_index, str(error), invalid_rows)
     is_id = isinstance(rule, IdRule) and rule.is_transaction_id and code != 0
     if earlier_id_hashes is not None and is_id and (id_hash := compute_earlier_id_hash(value)):
         earlier_id_hashes[row_index] = id_hash
