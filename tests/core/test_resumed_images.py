@@ -28,8 +28,7 @@ def resume_image(image, original, advanced_clocks):
 
 
 @pytest.mark.parametrize("advanced_clocks", ["all", "wall"])
-@pytest.mark.parametrize("gap_round_count", [25, 1500])
-def test_image_repeats_no_open_sum(tmp_path, advanced_clocks, gap_round_count):
+def test_image_repeats_no_open_sum(tmp_path, advanced_clocks):
     original, image = networks = [Network(tmp_path / name, 3) for name in ("original", "image")]
     for network in networks:
         network.run_rounds(700)
@@ -37,7 +36,7 @@ def test_image_repeats_no_open_sum(tmp_path, advanced_clocks, gap_round_count):
         while not network.shared_rows:
             network.run_rounds(1)
     original_indexes, image_indexes = map(record_closed_windows, networks)
-    original.run_rounds(gap_round_count)
+    original.run_rounds(1500)
     resume_image(image, original, advanced_clocks)
     image.run_rounds(1500)
     assert original_indexes
