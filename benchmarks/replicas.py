@@ -40,10 +40,12 @@ class Answer(NamedTuple):
 
 
 class ReplicaProcess(contextlib.AbstractContextManager):
-    def __init__(self, member, path, port, *options):
+    def __init__(self, member, path, port, *options, token_setting=None):
         self.port, self.process, self.url = port, None, f"http://127.0.0.1:{port}"
         self.client = Client(self.url, score_token=member.tokens.score)
-        self._environment = os.environ | {"MESHWELL_SCORE_TOKEN": member.tokens.score}
+        self._environment = os.environ | {
+            "MESHWELL_SCORE_TOKEN": token_setting or member.tokens.score
+        }
         self._command = [sys.executable, "-m", "meshwell", "serve", str(path), *options]
         self._command += ["--api-url", member.api_url, "--listen", f"127.0.0.1:{port}"]
 

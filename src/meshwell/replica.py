@@ -9,6 +9,7 @@ import ssl
 import sys
 import threading
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -41,13 +42,25 @@ POLL_INTERVAL_S, REQUEST_TIMEOUT_S = 1.0, 5.0
 FEATURES_INTERVAL_S = 10.0  # Their hash omits the optional columns, which a version can change.
 
 
+def _create_tokens(score_token: str) -> Tokens:
+    return Tokens(secrets.token_hex(), score_token, secrets.token_hex())
+
+
 class Replica:
     """The modification time of the model's file is when the learner last had that model."""
 
     def __init__(
-        self, client: Client, path: Path, max_age_s: int, unused_keys: tuple[str, ...]
+        self,
+        create_client: Callable[[str], Client],
+        read_token: Callable[[], str],
+        path: Path,
+        max_age_s: int,
+        unused_keys: tuple[str, ...],
     ) -> None:
-        self._client, self._path, self._max_age_s = client, path, max_age_s
+        """`create_client` takes the score token, and is called again when that is replaced."""
+        self._create_client, self._read_token = create_client, read_token
+        self._token = self._client_token = read_token()
+        self._client, self._path, self._max_age_s = create_client(self._token), path, max_age_s
         self._unused_keys, self._log = unused_keys, EventLog("replica")
         self._state: tuple[ExportedModel, float] | None = None  # with that Unix time
         self._saved_id, self._error = "", "the learner has not answered yet"
@@ -58,11 +71,9 @@ class Replica:
         except ConfigError as error:
             self._log.write_event("error", "model_file_ignored", cause=str(error))
 
-    def run_server(
-        self, listener: socket.socket, tls_context: ssl.SSLContext | None, token: str
-    ) -> None:
+    def run_server(self, listener: socket.socket, tls_context: ssl.SSLContext | None) -> None:
         """Run until SIGTERM or SIGINT."""
-        router = Router(Tokens(secrets.token_hex(), token, secrets.token_hex()))
+        router = Router(_create_tokens(self._token))
         router.add_routes(self._create_routes())
         server = HttpServer(router.route_head, lambda *_: None)
 
@@ -72,10 +83,20 @@ class Replica:
                 asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
             while not (await asyncio.wait([task], timeout=MAINTENANCE_INTERVAL_S))[0]:
                 server.close_expired_connections()
+                await self._reload_token(router)
 
         sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
         threading.Thread(target=self._follow_learner, daemon=True).start()
         uvloop.run(serve_requests())
+
+    async def _reload_token(self, router: Router) -> None:
+        """An unreadable or invalid token file leaves the previous token in force."""
+        try:
+            if (token := await asyncio.to_thread(self._read_token)) != self._token:
+                router.apply_tokens(_create_tokens(token))
+                self._token = token
+        except ConfigError as error:
+            self._log.write_event("error", "token_reload_failed", cause=str(error))
 
     def _create_routes(self) -> list[Route]:
         schedule = JobQueue(lambda: None, partial(convert_error, self._log)).schedule_request
@@ -128,6 +149,9 @@ class Replica:
 
     def _update_model(self) -> None:
         """A model that cannot be saved still scores: it may be a pin that undoes a bad one."""
+        if (token := self._token) != self._client_token:
+            self._client.close()
+            self._client, self._client_token = self._create_client(token), token
         request_time_s, snapshot = time.time(), self._client.get_local_model(self._max_age_s)
         if self._state and not snapshot.round:  # a pin at a learner that has no round
             snapshot = msgspec.structs.replace(snapshot, round=self._state[0].round)

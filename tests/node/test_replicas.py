@@ -96,6 +96,37 @@ def test_replica_follows_pins_and_reports_its_age_across_outages(tmp_path, port)
         )
 
 
+def test_replaced_token_file_applies_to_the_replica_and_to_its_requests(tmp_path, port):
+    path, token_path, new_token = tmp_path / "model.json", tmp_path / "token", "n" * 32
+    with run_cluster(tmp_path / "cluster", 1) as cluster:
+        member = cluster.members[0]
+        token_path.write_text(member.tokens.score)
+        with (
+            ReplicaProcess(
+                member, path, port, "--max-age=1", token_setting=f"file:{token_path}"
+            ) as replica,
+            Client(replica.url, score_token=new_token) as client,
+            member.create_client() as learner,
+        ):
+            replica.start()
+            first_id = replica.client.score(ROWS).model_id
+            settings = member.config.read_text()
+            member.config.write_text(settings.replace(member.tokens.score, new_token))
+            token_path.write_text(new_token)
+            wait_until(lambda: client.score(ROWS), 60, (ApiError,))
+            with pytest.raises(ApiError, match="401"):
+                replica.client.score(ROWS)
+
+            def is_learner_reloaded():
+                with contextlib.suppress(ApiError):
+                    return not learner.score(ROWS)
+                return True
+
+            wait_until(is_learner_reloaded)
+            learner.put_batch("feed", 0, generate_rows(3_000), local_only=True)
+            wait_until(lambda: client.score(ROWS).model_id != first_id)
+
+
 def test_replica_follows_a_pin_while_a_restored_learner_has_no_round(tmp_path, port):
     path = tmp_path / "model.json"
     with (
@@ -148,7 +179,7 @@ def test_replica_follows_a_change_of_the_features(tmp_path, port, new_fields):
         fields = [field for field in base.features.fields if field.name != "device_type"]
         features = replace(base.features, fields=(*fields, *new_fields))
         proposed = build_next_version(base, settings=plan_change(base, 0.0, features, None))
-        install_alliance(Path(member.config), proposed)
+        install_alliance(member.config, proposed)
         cluster.stop()
         cluster.start()
         wait_until(lambda: replica.client.score(columns), ignored_errors=[ApiError])

@@ -1,5 +1,6 @@
 """`meshwell serve`."""
 
+from functools import partial
 from pathlib import Path
 
 import click
@@ -50,10 +51,14 @@ def command(
     restart. FILE is as private as your rows.
     """
     disable_core_dumps()
-    token = get_token("score")
-    client = Client(api_url, score_token=token, timeout_s=REQUEST_TIMEOUT_S, ca_path=ca_path)
+
+    def create_client(token: str) -> Client:
+        return Client(api_url, score_token=token, timeout_s=REQUEST_TIMEOUT_S, ca_path=ca_path)
+
+    read_token = partial(get_token, "score")
+    replica = Replica(create_client, read_token, model_path, max_age_s, unused_keys)
     with create_listener("--listen", address) as listener:
         if certificate_path is None and (key_path or not is_loopback_listener(listener)):
             raise click.UsageError("--key, or --listen off loopback, requires --certificate.")
         tls_context = load_tls_context(certificate_path, key_path) if certificate_path else None
-        Replica(client, model_path, max_age_s, unused_keys).run_server(listener, tls_context, token)
+        replica.run_server(listener, tls_context)
