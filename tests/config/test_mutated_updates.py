@@ -14,12 +14,6 @@ from tests.config.support import create_card, get_config_path
 from tests.formats.test_mutated_files import mutate_value
 from tests.simulation.test_fuzzing import mutate_bytes
 
-UNCAUGHT_ERROR = pytest.mark.xfail(
-    raises=(OverflowError, RecursionError),
-    strict=True,
-    reason="a former member's revision and the nesting of a difference have no limits",
-)
-
 
 @pytest.mark.parametrize(
     ("mutate", "is_signed_again"),
@@ -27,7 +21,7 @@ UNCAUGHT_ERROR = pytest.mark.xfail(
         (mutate_bytes, False),
         (mutate_bytes, True),
         (mutate_value, False),
-        pytest.param(mutate_value, True, marks=UNCAUGHT_ERROR),
+        (mutate_value, True),
     ],
 )
 def test_mutated_update_gives_the_signed_version_or_an_error(tmp_path, mutate, is_signed_again):

@@ -44,6 +44,7 @@ class FormerMember(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
     def __post_init__(self) -> None:
         check_member_id("id", self.id)
+        check_range("revision", self.revision, 1, 1e9)
 
 
 class Approvers(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -134,7 +134,7 @@ def _apply_difference(current: Alliance, update: SignedUpdate) -> Alliance:
             raise ConfigError("the result has another fingerprint")
         check_succession(current, proposed)
         verify_alliance(proposed, current.members)
-    except (msgspec.MsgspecError, MeshwellError) as error:
+    except (msgspec.MsgspecError, MeshwellError, RecursionError) as error:
         raise OtherBaseError(
             f"version {update.version} does not follow this version {current.version}: {error}"
         ) from None
