@@ -22,7 +22,7 @@ interpreter's lock, so more cores could not help. Microseconds per row under the
 | All changes, with cached column names and filters before regular expressions; not profiled | 5.6 | 3.5 for CSV, 3.2 for Parquet |
 
 Three threads now parse, convert and send. The history is written once per chunk, while the next one is sent. A pipe is not read ahead, because that
-read could not be cancelled. The larger Parquet step lets a file with values of a megabyte expand to 1 GB before it is refused, instead of 250 MB.
+read could not be cancelled. The larger Parquet step was taken back: with the read-ahead, a 250 kB file of long values could exceed 1.5 GB.
 
 The first conversion took a label of `0` for valid in every kind of row, so a fraud report with it reached the learner, which refused the whole batch.
 An existing test found that. `test_request_bodies.py` now compares every rule with the native path.

@@ -1,6 +1,8 @@
 """A small file cannot expand to a large chunk."""
 
 import json
+import subprocess
+import sys
 
 import pyarrow
 import pyarrow.parquet
@@ -44,3 +46,14 @@ def test_sparse_json_rows_are_not_expanded(wide_row_index, write_input):
 def test_parquet_dictionary_is_expanded_in_steps(tmp_path):
     path = write_memo_file(tmp_path / "input", 4_000, 50_000)
     assert read_line_numbers(path) == list(range(1, 4_001))
+
+
+def test_parquet_dictionary_of_long_values_bounds_the_peak_memory(tmp_path):
+    path = write_memo_file(tmp_path / "input", 4_000, 200_000)
+    code = (
+        "import sys, pathlib, pyarrow; from tests.importer.test_memory import read_line_numbers;"
+        "read_line_numbers(pathlib.Path(sys.argv[1]));"
+        "print(pyarrow.default_memory_pool().max_memory())"
+    )
+    peak_bytes = int(subprocess.check_output([sys.executable, "-c", code, path]))
+    assert peak_bytes < 8 * MAX_CHUNK_BYTES

@@ -17,7 +17,7 @@ from meshwell.importer.text_input import MAX_ROW_LENGTH
 
 CHUNK_ROW_COUNT = 40_000
 CHUNK_BYTES = 2**25
-READ_ROW_COUNT = 1_000
+READ_ROW_COUNT = 250  # The reader expands these before their size can be checked.
 BUFFER_BYTES = 2**20
 BINARY_16_METADATA = {b"type": b"binary(16)"}
 
