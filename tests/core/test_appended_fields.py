@@ -113,12 +113,7 @@ def test_every_stored_row_is_shared_once_with_its_report(tmp_path, flush_row_cou
     assert sorted(summed) == sorted(expected)
 
 
-LOWER_SCORES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The new field lowers these local scores by 12%."
-)
-
-
-@pytest.mark.parametrize("are_labels_random", [True, pytest.param(False, marks=LOWER_SCORES)])
+@pytest.mark.parametrize("are_labels_random", [True, False])
 def test_scores_spend_and_retries_continue(tmp_path, are_labels_random):
     network = GrowingNetwork(tmp_path)
     rows = network.create_wide_rows(range(1, 3_001), 0)
@@ -143,7 +138,7 @@ def test_scores_spend_and_retries_continue(tmp_path, are_labels_random):
     )
     assert scores == pytest.approx(padded_scores, rel=0.02)
     for local_scores in scores, padded_scores:
-        assert local_scores == pytest.approx(old_scores[1], rel=0.1)
+        assert local_scores == pytest.approx(old_scores[1], rel=0.02)
     assert learner.get_status().epsilon_spent == old_status.epsilon_spent > 0
     assert old_windows[:-1].any()
     assert np.array_equal(np.delete(learner._gate._mechanism._sums, np.s_[-6:-1], 0), old_windows)

@@ -113,7 +113,6 @@ def test_members_learn_the_field_and_the_others_keep_the_rest(applied_count, lab
     assert ratios == pytest.approx(1, abs=0.3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The new rows lack their reports.")
 def test_young_local_models_keep_their_rate_after_gaining_a_field():
     for simulation in run_growth(6, 2, [], label_delay_s=100.0, has_refits=True):
         assert measure_snapshots(simulation, use_snapshot=False)[1].min() > 0.8

@@ -5,6 +5,7 @@ decays, and in the last its weight. The unit of time is the *recent period* of t
 """
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -65,8 +66,16 @@ class Replay(NamedTuple):
 
 
 def replay_rows(
-    rows: TrainingSet, sizes: IntArray, snapshot_logits: Float32Array, base_logit: float
+    rows: TrainingSet,
+    sizes: IntArray,
+    snapshot_logits: Float32Array,
+    base_logit: float,
+    fixed_indexes: Sequence[int] = (),
 ) -> Replay:
+    """The parameters at `fixed_indexes` stay 0."""
+    indexes = (
+        rows.indexes * ~np.isin(rows.indexes, fixed_indexes) if fixed_indexes else rows.indexes
+    )
     recent_start = _find_period_start(rows, RECENT_SHARE, MAX_RECENT_FRAUD_COUNT)
     start = min(recent_start, _find_period_start(rows, FORECAST_SHARE, MAX_FORECAST_FRAUD_COUNT))
     terms, times = _create_terms(rows), -rows.ranks / (rows.ranks[recent_start] + 1)
@@ -97,7 +106,7 @@ def replay_rows(
     estimates = np.empty((sizes.sum(), 2, 2 * RATE_COUNT), np.float32)
     forecasts = np.zeros((is_large.sum() + 1, len(ends), 2 * RATE_COUNT), np.float32)
     _local_model.replay_rows(
-        rows.indexes,
+        indexes,
         rows.sources,
         terms,
         others_shares,
