@@ -8,8 +8,10 @@ from msgspec.structs import replace
 
 from meshwell.config.model_changes import plan_change
 from meshwell.core import Outcome
+from meshwell.core.field_plan import plan_fields
 from meshwell.features import BENCHMARK_FEATURES, Field, LabelCode
 from meshwell.features.schema import compute_missing_indexes
+from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.operations.forget import erase_stored_rows
 from meshwell.privacy import row_buffer
 from meshwell.storage import LocalFileSystem, transaction_store
@@ -147,6 +149,26 @@ def test_scores_spend_and_retries_continue(tmp_path, are_labels_random):
     assert (result.duplicate_row_count, result.changed_row_count) == (3_000, 0)
     wide_rows.indexes[0, 1] += 1
     assert network.submit_batch(0, 0, wide_rows).outcome is not Outcome.DUPLICATE
+
+
+@pytest.mark.parametrize(
+    ("append_delay_count", "delay_count", "is_withheld", "has_weights"),
+    [(-1, 1, True, False), (-1, 2.5, False, True), (1, 2, True, False), (9, 10, True, True)],
+)
+def test_learner_that_gains_a_field_late_keeps_its_shared_weights(
+    tmp_path, append_delay_count, delay_count, is_withheld, has_weights
+):
+    """The counts are in label delays after the field's start."""
+    network = GrowingNetwork(tmp_path)
+    network.append_field(NEW_FIELDS[0])
+    alliance, schedule = network.alliance, network.alliance.schedule
+    delay_s = schedule.label_delay_cycles * CYCLE_ROUND_COUNT * schedule.round_interval_s
+    append_times_s = {"channel": GENESIS_TIME_S + append_delay_count * delay_s}
+    time_s = GENESIS_TIME_S + delay_count * delay_s
+    plan = plan_fields(alliance, alliance.features, (), append_times_s, time_s)
+    founding_plan = plan_fields(alliance, alliance.features, (), {}, time_s)
+    assert (repr(plan.withheld_fields) != repr(founding_plan.withheld_fields)) == is_withheld
+    assert all(source is not None for _, source in plan.untrained) == has_weights
 
 
 def test_version_without_a_stored_field_is_refused(tmp_path):
