@@ -120,6 +120,9 @@ def test_filter_matches_its_twin(min_error):
             means[merchant] += np.log(0.25)
             twin_variances[merchant], evidence[merchant], drop_count = 1, 0, drop_count + 1
             continue
+        evidence[0] = (evidence[0] + 0.75 * probability) * (label == 0)
+        if evidence[0] > 0.5:
+            continue
         if label == 0 and probability < min_error:
             step_count, skipped_error = divmod(skipped_error + probability, min_error)
             row_count = step_count * min_error / probability

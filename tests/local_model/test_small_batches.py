@@ -75,6 +75,29 @@ def test_frauds_that_follow_their_legitimate_rows_restore_the_level():
     assert 0.7 < send_legitimate_rows_first()[1] < 1.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like a fall of the rate")
 def test_legitimate_rows_that_precede_their_frauds_keep_the_level():
     assert send_legitimate_rows_first()[0] > 0.7
+
+
+@pytest.mark.parametrize(
+    "row_count",
+    [
+        20_000,
+        pytest.param(
+            60_000,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a third of all rows without a fraud is a fall of the rate",
+            ),
+        ),
+    ],
+)
+def test_refit_before_the_frauds_keeps_the_level(row_count):
+    rows = create_history(row_count, NOW_S, seed=7)
+    member = (
+        Member()
+        .send_rows(ROWS)
+        .send_rows(rows.select_rows(rows.labels == 0), arrival_s=NOW_S + row_count)
+    )
+    assert member.measure_quality().level > 0.7

@@ -19,6 +19,7 @@ def pack_rows(
 
 # One step of a diagonal Kalman filter for each labelled row. Legitimate rows with a probability
 # below `min_error` share one step per `min_error` of their sum. Returns the next sum.
+# `drop_evidence[0]` is that of the rows since the last fraud. Over the threshold, none takes a step.
 def filter_rows(
     indexes: IndexArray | bytes,
     labels: ByteArray | bytes,
@@ -33,6 +34,7 @@ def filter_rows(
 ) -> float: ...
 
 # Two passes of eight diagonal Kalman filters, which are the last axis of the last three arrays.
+# An index of 0 in a field other than the first stands for no parameter.
 # local_model/replay.py describes the rest. This function releases the GIL.
 def replay_rows(
     indexes: IndexArray,
