@@ -1,8 +1,10 @@
 """Releases 0.2.0 and 0.3.0 did not store most transactions, so their frauds lack controls."""
 
+from collections.abc import Callable
+
 import numpy as np
 
-from meshwell.arrays import BoolArray
+from meshwell.arrays import BoolArray, Float64Array
 from meshwell.features import LabelCode
 from meshwell.local_model.sample import (
     JOINED,
@@ -20,17 +22,18 @@ from meshwell.local_model.sample import (
 from meshwell.local_model.training_set import MAX_REPORT_LEAD_S
 
 MIN_ID_SHARE = 0.8
-# If no report meets a transaction, up to this multiple of the declared rate may have other ids.
-MAX_UNJOINED_RATE_FACTOR = 3.0
 
 
 def drop_frauds_without_controls(
-    sample: Rows, max_unjoined_rate: float, lost_until_s: float | None
+    sample: Rows,
+    lost_until_s: float | None,
+    has_other_ids: Callable[[BoolArray], bool] | None = None,
 ) -> Rows:
     """Drop the frauds of transactions that were never sent, or that an upgrade has lost.
 
     Below the lowest rate of the controls, such a report is one that has not met its transaction.
-    The others are thinned to the same share. This is for reports whose time cannot tell.
+    The others are thinned to the same share. This is for reports whose time cannot tell. If none has
+    met one, those that `has_other_ids` accepts stay.
     """
     codes, flags, times = sample["code"], sample["flags"], sample["time_s"]
     is_control, is_dropped = find_controls(codes), np.zeros(len(sample), bool)
@@ -52,24 +55,19 @@ def drop_frauds_without_controls(
         is_joined = flags & JOINED > 0
         is_decided = compute_uniforms(sample) < sample["rate"][is_control].min(initial=1)
         outcomes = is_joined[is_uncertain & is_decided]
-        has_excess = not is_rate_plausible(sample, is_uncertain, is_control, max_unjoined_rate)
-        if lost_until_s is not None or outcomes.any() or has_excess:
-            is_thinned = (sample["key"] >> 16 & 255) >= 256 * (outcomes.sum() + 1) / (
-                len(outcomes) + 1
-            )
+        if outcomes.any() or not (has_other_ids and has_other_ids(is_uncertain)):
+            is_thinned = compute_thinning_uniforms(sample) >= np.append(outcomes, True).mean()
             is_thinned &= flags & TIME_COPIED == 0
             is_dropped |= is_uncertain & np.where(is_decided, ~is_joined, is_thinned)
     return sample[~is_dropped] if is_dropped.any() else sample
+
+
+def compute_thinning_uniforms(rows: Rows) -> Float64Array:
+    """They come from bits of the key that have no other use."""
+    return np.asarray((rows["key"] >> 16 & 255) / 256)
 
 
 def has_control_ids(sample: Rows) -> bool:
     """Return whether nearly all controls can be joined with their reports."""
     has_id = sample["key"][find_controls(sample["code"])] & 1
     return bool(has_id.sum() >= MIN_ID_SHARE * len(has_id))
-
-
-def is_rate_plausible(
-    sample: Rows, is_report: BoolArray, is_control: BoolArray, max_rate: float
-) -> bool:
-    counts = 1 / sample["rate"]
-    return bool(counts @ is_report - 1 <= max_rate * (counts @ is_control))

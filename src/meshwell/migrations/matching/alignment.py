@@ -1,9 +1,7 @@
-"""Places each report among the transactions that it came from, or drops it if they are unknown.
-
-Bits 16 to 23 of a row's key thin the reports.
-"""
+"""Places each report among the transactions that it came from, or drops it if they are unknown."""
 
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 
@@ -11,10 +9,9 @@ from meshwell.arrays import BoolArray, IndexArray, IntArray
 from meshwell.features import LabelCode
 from meshwell.local_model.exposure import estimate_risks
 from meshwell.local_model.lost_rows import (
-    MAX_UNJOINED_RATE_FACTOR,
+    compute_thinning_uniforms,
     drop_frauds_without_controls,
     has_control_ids,
-    is_rate_plausible,
 )
 from meshwell.local_model.ordering import (
     date_separate_frauds,
@@ -39,6 +36,8 @@ from meshwell.local_model.sample import (
 from meshwell.migrations.matching.absences import drop_reports_of_absent_values
 from meshwell.migrations.matching.blank_periods import replace_values_in_blank_periods
 
+# If no report meets a transaction, up to this multiple of the declared rate may have other ids.
+MAX_UNJOINED_RATE_FACTOR = 3.0
 # The period of the timed controls excludes this share of them. Statements from outside it belong to
 # untimed controls if they are over this share of all statements.
 LATE_POSTING_SHARE, MIN_OUTSIDE_SHARE = 0.01, 0.05
@@ -70,12 +69,24 @@ def align_reports(
     if len(replaced_rows):
         sample = sort_sample(restore_first_reports(sample, replaced_rows))
     sample = date_separate_frauds(sample)
-    sample = drop_frauds_without_controls(sample, max_unjoined_rate, lost_until_s)
+    is_control = find_controls(sample["code"])
+    is_plausible = partial(
+        _is_rate_plausible, sample, is_control=is_control, max_rate=max_unjoined_rate
+    )
+    has_other_ids = is_plausible if lost_until_s is None else None
+    sample = drop_frauds_without_controls(sample, lost_until_s, has_other_ids)
     sample = _drop_unjoined_reports(spread_rounded_times(sample), field_sizes, max_unjoined_rate)
     sample = _replace_later_values(sample, field_sizes)
     sample = replace_values_in_blank_periods(sample, field_sizes, missing_indexes)
     sample = _impute_times(sample, replaced_rows, field_sizes, max_unjoined_rate, missing_indexes)
     return drop_reports_of_absent_values(sample, field_sizes)
+
+
+def _is_rate_plausible(
+    sample: Rows, is_report: BoolArray, is_control: BoolArray, max_rate: float
+) -> bool:
+    counts = 1 / sample["rate"]
+    return bool(counts @ is_report - 1 <= max_rate * (counts @ is_control))
 
 
 def _drop_unjoined_reports(
@@ -133,7 +144,7 @@ def _drop_unjoined_reports(
     # A report that may have a transaction is dropped only if both earlier and later ones lack them.
     shares = (joined + 1) / (decided + 1)
     shares = np.where(is_decided | (positions == 0), shares.min(0), shares.max(0))
-    uniforms = (reports["key"] >> 16 & 255) / 256
+    uniforms = compute_thinning_uniforms(reports)
     is_dropped = ~is_joined & (uniforms >= np.interp(shares, JOINED_SHARE_RANGE, (0, 1)))
     is_dropped &= np.where(is_decided, is_unjoined, uniforms * decided.sum(0) >= joined.sum(0))
     if is_unjoined.any():
@@ -157,7 +168,7 @@ def _find_reports_in_period(
         is_report & (positions > 0) & (positions < positions[-1]),
         is_control & ~is_timed,
     )
-    is_explained = is_rate_plausible(sample, is_report & ~is_inside, is_peer, max_unjoined_rate)
+    is_explained = _is_rate_plausible(sample, is_report & ~is_inside, is_peer, max_unjoined_rate)
     return is_report if is_peer.any() and (is_explained or not is_inside.any()) else is_inside
 
 
@@ -276,7 +287,7 @@ def _impute_times(
         is_outside &= has_open_peers or not (codes[~is_timed] == LabelCode.FRAUD.value).any()
     # JOINED alone is no proof, because every report that release 0.4.0 stored has it.
     if len(control_times) or not has_open_peers:
-        is_outside &= is_rate_plausible(sample, is_outside, is_peer, max_unjoined_rate)
+        is_outside &= _is_rate_plausible(sample, is_outside, is_peer, max_unjoined_rate)
     is_outside |= _find_statements_of_untimed_rows(
         sample, replaced_rows, is_statement & ~is_outside, field_sizes
     )
@@ -306,7 +317,7 @@ def _find_early_statements(
     columns = sample["indexes"].T[np.array(field_sizes) < MIN_LARGE_FIELD_SIZE]
     is_early &= estimate_risks(columns, ~is_timed, is_control.astype(float)) > 1 / MIN_UNTIMED_ODDS
     is_early &= is_early.sum() > MIN_OUTSIDE_SHARE * is_candidate.sum()
-    is_early &= is_rate_plausible(sample, is_early, is_control & ~is_timed, max_unjoined_rate)
+    is_early &= _is_rate_plausible(sample, is_early, is_control & ~is_timed, max_unjoined_rate)
     return np.asarray(is_early)
 
 
