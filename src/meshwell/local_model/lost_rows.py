@@ -32,8 +32,8 @@ def drop_frauds_without_controls(
     """Drop the frauds of transactions that were never sent, or that an upgrade has lost.
 
     Below the lowest rate of the controls, such a report is one that has not met its transaction.
-    The others are thinned to the same share. This is for reports whose time cannot tell. If none has
-    met one, those that `has_other_ids` accepts stay.
+    The others are thinned to the same share. This is for reports whose time cannot tell.
+    If none has met one, those that `has_other_ids` accepts stay.
     """
     codes, flags, times = sample["code"], sample["flags"], sample["time_s"]
     is_control, is_dropped = find_controls(codes), np.zeros(len(sample), bool)

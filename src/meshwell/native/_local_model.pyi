@@ -19,7 +19,7 @@ def pack_rows(
 
 # One step of a diagonal Kalman filter for each labelled row. Legitimate rows with a probability
 # below `min_error` share one step per `min_error` of their sum. Returns the next sum.
-# `drop_evidence[0]` is that of the rows since the last fraud. Over the threshold, none takes a step.
+# `drop_evidence[0]` is that of the rows since the last fraud. Over the threshold, none is used.
 def filter_rows(
     indexes: IndexArray | bytes,
     labels: ByteArray | bytes,
