@@ -1,7 +1,9 @@
 """Decides which of two copies of a transaction has the features that train the local model.
 
 Frauds must have their features from the export that the other rows, the *controls*, came from. So
-the copy of the kind with more controls on its day stands. Within one kind, the first copy stands.
+the copy of the kind with more controls on its day stands. A feed that is still arriving has more
+if most of its ids are new. Within one kind, the first copy stands.
+
 This reads rows with other ids, so it may decide nothing that is shared.
 """
 
@@ -16,6 +18,7 @@ from meshwell.storage.transaction_segments import Rows
 
 # A stored row's `source`. The last is a labelled row that preceded its day's labelled controls.
 UNLABELLED, LABELLED, WITHOUT_CONTROLS = range(SOURCE_COUNT := 3)
+NEW_CONTROLS, COPIES, KEYS_PER_DAY = 0, SOURCE_COUNT, 2 * SOURCE_COUNT  # Copies are of other kinds.
 ALL_DAYS = 0  # the day of a row without a time, whose counts include those of every day
 
 
@@ -25,18 +28,18 @@ def _compute_days(rows: Rows) -> IntArray:
 
 class ControlCounts:
     def __init__(self, counts: dict[int, int]) -> None:
-        self.counts = Counter(counts)  # by `SOURCE_COUNT * day + source`
-        self._has_new_controls = False
+        self.counts = Counter(counts)  # by `KEYS_PER_DAY * day + source`, plus COPIES for those
+        self._has_new_controls = self._is_mostly_new = False  # of the last batch
 
     def add_batch(self, rows: Rows, labels: ByteArray, first_rows: Rows | None) -> None:
         """Call with all `rows` of a batch, before any of them is passed to another method."""
-        is_control = labels != LabelCode.FRAUD.value
-        if first_rows is not None:
-            is_control &= first_rows["day"] == 0
-        days, source = _compute_days(rows)[is_control], int(rows["source"][0])
-        self._has_new_controls = len(days) > 0
-        self.counts.update((SOURCE_COUNT * days[days != ALL_DAYS] + source).tolist())
-        self.counts[SOURCE_COUNT * ALL_DAYS + source] += len(days)
+        is_control, copy_count = labels != LabelCode.FRAUD.value, 0
+        if first_rows is not None and (is_stored := first_rows["day"] > 0).any():
+            is_control &= ~is_stored
+            is_copy = is_stored & (first_rows["source"].clip(max=LABELLED) != rows["source"])
+            copy_count = self._add_rows(rows, is_copy, COPIES)
+        control_count = self._add_rows(rows, is_control, NEW_CONTROLS)
+        self._has_new_controls, self._is_mostly_new = control_count > 0, control_count > copy_count
 
     def mark_rows_without_controls(self, rows: Rows) -> None:
         if rows["source"][0] == LABELLED:
@@ -44,17 +47,30 @@ class ControlCounts:
             rows["source"][counts == 0] = WITHOUT_CONTROLS
 
     def find_preferred_copies(self, rows: Rows, first_rows: Rows) -> BoolArray:
-        """Return the `rows` that replace their `first_rows`. On a tie, an unlabelled one does."""
+        """Return the `rows` that replace their `first_rows`.
+
+        Labelled rows may have been selected by their labels, so they need evidence of each day.
+        """
+        is_unlabelled = bool(rows["source"][0] == UNLABELLED)
         is_copy = (first_rows["day"] > 0) & (rows["source"] != first_rows["source"])
-        is_copy &= (rows["source"] == UNLABELLED) | self._has_new_controls
-        if is_copy.any():
-            copies = rows[is_copy], first_rows[is_copy]
-            days = np.array([_compute_days(item) for item in copies])
+        is_copy &= is_unlabelled or self._has_new_controls
+        if is_copy.any() and not (is_unlabelled and self._is_mostly_new):
+            copies, firsts = rows[is_copy], first_rows[is_copy]
+            days = np.array([_compute_days(copies), _compute_days(firsts)])
             days[:, (days == ALL_DAYS).any(0)] = ALL_DAYS
-            counts, first_counts = map(self._get_counts, days, (x["source"] for x in copies))
-            is_copy[is_copy] = counts + (copies[0]["source"] == UNLABELLED) > first_counts
+            counts = self._get_counts(days[0], copies["source"]) + is_unlabelled
+            copy_counts = self._get_counts(days[0], copies["source"] + COPIES)
+            first_sources = np.where(is_unlabelled, LABELLED, firsts["source"])
+            first_counts = self._get_counts(days[1], first_sources)
+            is_copy[is_copy] = counts > np.minimum(first_counts, copy_counts)
         return np.asarray(is_copy)
 
-    def _get_counts(self, days: IntArray, sources: ByteArray) -> IntArray:
-        keys = (SOURCE_COUNT * days + sources).tolist()
+    def _add_rows(self, rows: Rows, is_counted: BoolArray, offset: int) -> int:
+        days, key = _compute_days(rows)[is_counted], offset + int(rows["source"][0])
+        self.counts.update((KEYS_PER_DAY * days[days != ALL_DAYS] + key).tolist())
+        self.counts[KEYS_PER_DAY * ALL_DAYS + key] += len(days)
+        return len(days)
+
+    def _get_counts(self, days: IntArray, offsets: IntArray | ByteArray) -> IntArray:
+        keys = (KEYS_PER_DAY * days + offsets).tolist()
         return np.fromiter(map(self.counts.__getitem__, keys), np.int64, len(keys))
