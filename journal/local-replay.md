@@ -164,3 +164,42 @@ On the compromised terminals of `benchmarks.card_history 11 12`, **average preci
 
 For the main job, a learner without noise on the rows of 100 members stood in for the snapshot (seeds 70 and 71, 24 members, 3,000 rounds). The mean excess over it fell from 0.65% to 0.40%, and the
 worst from 1.1% to 0.7%. `benchmarks.local_long_history 1 2 3 4` gives 0.624, 0.640, 0.739 and 0.630.
+
+## Regressions, and their causes
+
+**Scores at the upgrade** are in [local-upgrade.md](local-upgrade.md#the-same-rows-another-fit). The samples no longer constrain the two constants above, so I restored them: the intercept's precision to 30, and the small fields'
+variance to the patch's 0.07. On 43 tuning members the mean excess fell from 0.27% to 0.12% with prompt labels, and from 0.74% to 0.69% with reports. But the first then failed one test of the gain share (0.643 of 0.65),
+and the second two others (0.9843 of 0.985, and 0.759 of 0.760). Both stay as they were.
+
+**An appended field** lowered a small member's scores by 12% at the restart. All earlier rows have its missing value, which was a second intercept. The filters now skip that value, and the change is under 2%.
+
+The 40% in a young alliance had another cause than we thought. Removing the level from the new field's weights left it at 0.57, and one of the two members lacked the column. The restart caused a refit under a snapshot
+with a deviation of 0.29. At 0.30 the floor is 0.95 of its level, and just below it was the untrained one. The floor now moves between the two with the variance, and the lowest member scores 0.88. The tuning set's mean excess with reports rose from 0.70% to 0.74%.
+
+A learner that gained a field late, as from an old backup, set the field's shared weights to 0 for three label delays. It now only withholds its own values for that time.
+
+**Rows that are sorted by label** lowered the level only in the live filter. It now takes no step once eight expected frauds in a row have not come.
+
+| Legitimate rows after 120,000 | 2,000 | 6,000 | 20,000 | 60,000 |
+| --- | --- | --- | --- | --- |
+| Level before | 0.89 | 0.78 | 0.57 | 0.34 |
+| Now | 0.89 | 0.87 | 0.87 | 0.87 |
+| After a refit, in both | 0.97 | 0.99 | 0.98 | **0.08** |
+
+**The terminals' average precision is not fixed.** The merchants' weights were blamed, which was mostly wrong. These are fits to the same samples of tuning seeds 100 and 101:
+
+| Fit | Average precision | Loss on seed 100 |
+| --- | --- | --- |
+| The product | 0.335, 0.369 | 0.0394 |
+| That of 0.5.0 | 0.370, 0.405 | 0.0401 |
+| The product with 0.5.0's merchant weights | 0.321, 0.364 | 0.0401 |
+| 0.5.0's with the product's merchant weights | 0.348, 0.389 | 0.0392 |
+| The product with ratios on exact row counts for its merchant weights | 0.305, 0.352 | 0.0402 |
+| The fourth filter's decay halved; doubled | 0.327, 0.360; 0.299, 0.327 | 0.0397; 0.0407 |
+| A flood's source takes only the fourth filter | 0.345, 0.380 | 0.0391 |
+| Six passes instead of two | 0.342, 0.376 | 0.0391 |
+
+Large amounts are always fraud there. Their bins have 773 sampled frauds and three immature controls, and 0.5.0 gave the amount's field 3.5 for them where the product gives 1.5. A control stands for 55 rows, so the sample can hardly tell a rate of 30% from 100%.
+Release 0.5.0 counted each control in full, which is overconfident and right in this case. The exact row counts could tell, by reweighting each value's controls. That was not built.
+
+**Removing the floor** does not bring members nearer to their best alternative. With reports, 14 of 43 stay over 1% behind, and 10 instead of 7 are over 2% behind.

@@ -50,3 +50,29 @@ Corrections to 1 restore the level but not the gain (0.81, against 0.90 without 
 
 `tests/local_model/test_upgrade_scores.py` loads states that the three releases wrote, and compares scores with those of a
 member that never upgraded.
+
+## The same rows, another fit
+
+After [the replay](local-replay.md) replaced the regressions, the median score of a member of 0.5.0 moved by 15% at the upgrade. Releases 0.4.0 and 0.5.0 stored rows and no weights, and fitted them at each start.
+The test had relabelled a state of the present release as version 4, so it compared the new fit with itself.
+
+| Option | Verdict |
+| --- | --- |
+| Tune the new fit to the stored samples | It had been done, and held only for their two probe rows. |
+| Export the model before the upgrade, and pin it | A manual step, and a pinned model does not learn. |
+| Inherit the old weights, as from 0.3.0 | They would outweigh new frauds until there are twice as many, although the rows are all there. |
+| Run the old fit once, and carry its difference from the new one (chosen) | It costs about 400 lines in `migrations/ridge`. Its two C kernels became NumPy. |
+
+A parameter's difference shrinks by the distance that its new weight has moved, so retractions clear a merchant as without an upgrade. All differences end after a fifth more rows, which is the fit's recent period.
+The fit of 0.4.0 runs on the present training set, without the bounds that 0.5.0 added. Where an earlier fit was off, its error is now carried too: in one test the level is 0.60, and 0.80 without the difference.
+
+`benchmarks.local_upgrade` compares states that the releases themselves write. With their real programs and 60,000 new rows, these were the changes of the median score and of the 99th percentile:
+
+| | 0.2.0 | 0.3.0 | 0.4.0 | 0.5.0 |
+| --- | --- | --- | --- | --- |
+| Stopped, labelled rows | 0.0%, 0.0% | 0.1%, 3.0% | 0.0%, 0.0% | 0.0%, 0.0% |
+| Stopped, reports | | 0.2%, 6.3% | 0.5%, 0.9% | 0.0%, 0.0% |
+| Killed, labelled rows | **35%, 143%** | **13%, 73%** | 0.0%, 0.2% | 0.0%, 0.2% |
+| Killed, reports | | **19%, 111%** | 3.0%, 12% | 0.0%, 0.2% |
+
+A stopped member is compared with its release after a restart, and a killed one with its last scores. A killed member of 0.2.0 or 0.3.0 has rows in its log that no stored weight contains. This release's fit learns them.

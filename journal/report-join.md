@@ -114,6 +114,22 @@ and the two runs need different copies. So disputed rows that alone come as `tra
 Two further leaks showed in the tests. A label that was dated at midnight counted among its merchant's known frauds before its own transaction, so it now takes the
 transaction's time. And resent frauds from days whose other rows had no card lowered new frauds' logits by 0.12 even with their own offsets, so the fit and the history ignore them.
 
+### The kind with more controls
+
+A rule that reads one id cannot serve both orders, so `core/copy_sources.py` now counts each kind's new controls by day. The privacy objection holds only for reports that can be
+shared. A labelled row has claimed its report or is fenced, so the counts decide only there and for fenced transactions. The copy keeps the stored day and gets no instant. For all
+other rows the first copy stands. Without that condition, 6 of the 12 seeds of the test that compares two such runs fail.
+
+| Option | Verdict |
+| --- | --- |
+| The first copy always stands | By reasoning: it brings back the fraud list that precedes its transactions, the likelier mistake. |
+| A copy stands if its batch is mostly new, in any kind | By reasoning: a daily export of changed rows has the disputed ones among new ones. |
+| The kind with more controls so far on that day | Built first. An independent tester sent reviewed rows and then a shuffled feed. Its first 2% of copies lost, and the other export's value scored 12 to 18 times the usual. |
+| Also, a feed has more if most of its ids are new (chosen) | That value scores 0.97 to 0.98 times the usual in all 11 of the tester's orders, as without a second export. Disputed transactions after a labelled feed had been 2.9 logits off. |
+
+Labelled copies need that evidence for their own day, or a list of reviewed rows over 120 days would replace the transactions of the last 30. In a shuffled feed of 40-row batches, that loses one copy.
+Disputed rows that come first as `transactions` still stand against a feed of that kind, and against any feed if they were shared. Under `has_late_reports = false` no labelled row is stored, so they stand there too.
+
 ## Old rows: copy or new
 
 After an upgrade, the learner took every unknown id from before it, and over 7 days old, for a copy. A new one was then not counted, against P4. An untimed copy counted twice.

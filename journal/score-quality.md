@@ -43,3 +43,9 @@ A step of 1/16 of a logit lowered a weak model's average precision from 0.0187 t
 
 The trees are the real cost. With 12,000 cards and about 380 trees, a batch of 50,000 recent rows took 2.9 s, against 0.2 s for rows that are too old to be evaluated. Meanwhile single scores had a
 p99 of 30 ms, against 18 to 25. Steps of 50 rows instead of 100 did not lower that (32 ms), so they stayed. 24 such batches at once would take over a minute, so while 100,000 rows are being scored, further batches are not evaluated.
+
+## Bounding the work before an acknowledgement
+
+With card trees, a batch of 50,000 rows was scored for about 3 s before it was logged, and so was each retry. Scoring after the acknowledgement would let the batch train first, and the log must have the scores.
+So the trees score at most 5,000 rows, the size of a batch of `meshwell ingest`. They are the cards with the lowest keyed hashes, so no label affects the sample and only those cards' rows are indexed. A sequence that is acknowledged or
+waits for its write is not scored, and at most eight batches are scored at once. `unevaluated_row_count` has the rest. Three such batches took 0.33 to 0.42 s, and their retries 0.07 to 0.09 s.
