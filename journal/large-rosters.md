@@ -63,3 +63,28 @@ The roster itself takes 9 MB more than one of 600 members, 5 MB of them for its 
 
 One machine runs at most 1,000 learners on time, and the simulator has no sockets or disks. The question for 40 machines of 8 cores: with wide-area delays, a partition, a power loss of four machines and a signed
 roster change, do 5,000 learners keep every promise, and what do they send and how long do their requests take? It is asked once to find faults, and again on the release's code.
+
+Each run has 1,500 rounds, a share delay of 5 s, three sites with round trips of 30 to 80 ms, and 0.1% loss. A quarter of the members are cut off for 58 s. Meanwhile a tenth lose power for 10 s, and a signed version adds a member.
+
+| | 40 machines, `34805daf`, seed 81 | 80 machines, `34805daf`, seed 82 |
+| --- | --- | --- |
+| CPU time that the machines' hosts took | 1 to 18%; 37 to 43% at three machines | 0 to 11%; 26% at one |
+| Members with a record | 4,500 | 5,000 |
+| Gain share | 0.899 | 0.956 |
+| Rows shared | 94.9% | 98.6% |
+| Rounds on time | 80% | 99.2% |
+| Sent per round, kB | 71 | 25 |
+| The survivors' worst 10 s: acknowledgement p99; score p99, s | 146; 19 | 8.1; 5.1 |
+| Peak disagreement | 0.77 | 0.28 |
+| Violations, all of P5 | 14 | 6 |
+
+**The first run measured overload.** With recording, a learner took 7.1 ms per round there. Four machines fell so far behind that they had not finished after twice the run's length, and their members lack a record. So the second run has twice the machines.
+
+**In the second, requests are slow only while all learners of a machine do the same work.** Outside those 30 s, the median machine had an acknowledgement p99 of 8 to 22 ms in every 10 s. When the signed version arrived, it had 1.2 s:
+62 learners each hash the roster of 5 MB, and write two copies of it. The machines that had been cut off did that, their handshakes and the transfers of states at once, which filled their cores for 10 s.
+The version had reached all 5,000 members 35 s after its publication, and 20 s after the heal.
+
+**One member that was cut off went back by 0.7.** It published a step in the seconds before it paused, and the heal undid it. Reachability takes up to eight cycles to drop the other side, so only a lag of eight cycles on every snapshot would exclude that. That was not tried.
+The sixth violation is a disagreement of 0.154, against the bound of 0.15, 600 rounds after the heal.
+
+The rows that were not shared fell due while the machines without power were down or starting. 25 kB is the mean of a young alliance with a heal; a run of 600 with the same length and faults was not made.
