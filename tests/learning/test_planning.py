@@ -33,7 +33,7 @@ def test_plan_equals_that_of_the_twin(field_sizes, is_extreme):
         for planner in (WindowPlanner(state, fields), planning_twin.WindowPlanner(state, fields)):
             planner.plan_cycle(*arguments)
             arrays = planner.exposures, planner.allocations, planner.couplings, planner.odds
-            logits = [planner.estimate_mean_logit(scale) for scale in (1, 0.4)]
+            logits = [planner.estimate_mean_logit(scale * state.weights) for scale in (1, 0.4)]
             plans.append((np.stack([*arrays, *planner.weighting[:4]]), logits))
         np.testing.assert_allclose(plans[0][0], plans[1][0], rtol=1e-3, equal_nan=False)
         assert plans[0][1] == pytest.approx(plans[1][1], abs=2e-3)

@@ -22,7 +22,7 @@ def compute_mean_logit(
     weights: NDArray[np.float32],
     log_exposures: NDArray[np.float32],
     field_sizes: NDArray[np.int64],
-    weight_scale: float,
+    scaled_weights: NDArray[np.float32],
     noise_floor_factor: float,
     /,
 ) -> float: ...
