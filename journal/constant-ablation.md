@@ -51,3 +51,15 @@ Other noise moves card testing and the family by 0.02 to 0.04, so one run cannot
 
 `WEIGHT_DECAY` and `INTERCEPT_ALLOCATION_SHARE` lose nothing here, but they act over many time scales, and these runs last
 one. The members' count estimate, the exposure's smoothing and `MAX_CAMPAIGN_SHARE` are the next candidates.
+
+## The limits on a variance
+
+`MAX_VARIANCE_GROWTH` changed no figure of the first table, but it does act in the family. These are seeds 7000 to 7079 of `experiments/common-errors/surrogate.py`. Pairs are prompt labels; reports after 20 s.
+
+| | Runs below the floor | Median final gain share |
+| --- | --- | --- |
+| Unchanged | 16; 21 | 0.442; 0.293 |
+| Without `MAX_VARIANCE_GROWTH` | 16; 21 | 0.429; 0.293 |
+| And with a refused step's whole square, instead of `REFUSED_STEP_VARIANCE` | 16; 23 | 0.398; 0.292 |
+
+Both stay. The first also bounds what one false sum does to a variance, which these runs do not measure.

@@ -11,3 +11,10 @@ The cause was not traced. A small field has no alarms, a low prior rate of campa
 (`FLOOR_ALL_WINDOWS` in `experiments/floor-limits/switches.patch`) left the logit at most 0.2 above the mean.
 
 The expected failure is `test_rare_value_of_a_small_field_whose_rows_are_all_fraud_is_learned`.
+
+## A trace
+
+With late labels, the value's second window lasts 128 cycles, and is the last to close in the test. It shows the excess at six deviations, and the posterior's step is 3.5. The limit on a small field's
+step cuts that to 0.39, and the next three windows bring the weight to 1.2, 2.5 and 3.7. With prompt labels, members weight the short windows far below the floor on variances, and the last one has only 2.4 deviations.
+
+**A second failed attempt.** Adding the whole square of the refused step to the variance, without `MAX_VARIANCE_GROWTH`, saves one window: 0.39, 2.5 and 4.0. The test still fails, and [the family gains nothing](constant-ablation.md#the-limits-on-a-variance).
