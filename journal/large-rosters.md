@@ -82,9 +82,9 @@ Each run has 1,500 rounds, a share delay of 5 s, three sites with round trips of
 
 **In the second, requests are slow only while all learners of a machine do the same work.** Outside those 30 s, the median machine had an acknowledgement p99 of 8 to 22 ms in every 10 s. When the signed version arrived, it had 1.2 s:
 62 learners each hash the roster of 5 MB, and write two copies of it. The machines that had been cut off did that, their handshakes and the transfers of states at once, which filled their cores for 10 s.
-The version had reached all 5,000 members 35 s after its publication, and 20 s after the heal.
+The version had reached all 5,000 members 32 s after its publication, and 16 s after the heal.
 
 **One member that was cut off went back by 0.7.** It published a step in the seconds before it paused, and the heal undid it. Reachability takes up to eight cycles to drop the other side, so only a lag of eight cycles on every snapshot would exclude that. That was not tried.
 The sixth violation is a disagreement of 0.154, against the bound of 0.15, 600 rounds after the heal.
 
-The rows that were not shared fell due while the machines without power were down or starting. 25 kB is the mean of a young alliance with a heal; a run of 600 with the same length and faults was not made.
+The rows that were not shared equal 42 s of the feeds that lost power, whose backlog is late after a crash. 25 kB is the mean of a young alliance with a heal; a run of 600 with the same length and faults was not made.
