@@ -7,10 +7,10 @@ Each file records a problem, the options that were tried with their numbers, and
 | --- | --- |
 | Where it began | [The starting design](starting-design.md), [the baseline](baseline.md), [what the gain share compares](evaluation.md), [the backtest](backtest-peers.md) |
 | The update rule | [Its form](update-rule.md), [the filter](information-filter.md), [priors](field-priors.md), [windows](campaign-windows.md), [alarms](group-alarms.md), [which terms matter](constant-ablation.md), [where the gain share goes](retained-sums.md), [the floor](floor-limits.md) |
-| Late reports | [Stale labels](stale-labels.md), [quick reports](quick-reports.md), [pulses](report-pulses.md), [the join with transactions](report-join.md), [the default settings over 90 days](production-settings.md) |
+| Late reports | [Stale labels](stale-labels.md), [quick reports](quick-reports.md), [lasting weights](lasting-weights.md), [pulses](report-pulses.md), [the join with transactions](report-join.md), [the default settings over 90 days](production-settings.md) |
 | Agreement | [Certified versions](certified-versions.md), [information of a state](state-information.md), [the served model](served-model.md), [a minority pauses](minority-pause.md), [after a heal](learning-after-heals.md) |
 | Dishonest members | [Limits](dishonest-members.md), [declarations](declarations.md), [muted links](muted-links.md), [plausible lies](plausible-lies.md) |
-| Privacy | [The watermark](watermark.md), [later instants](later-instants.md), [the gate](release-gate-and-stored-windows.md), [columns computed from other rows](velocity-names.md), [send times](send-timing.md), [audits](privacy-audit.md), [a cap per card](card-cap.md), [checks of the proof](proof-check-2.md) |
+| Privacy | [The watermark](watermark.md), [later instants](later-instants.md), [the gate](release-gate-and-stored-windows.md), [pauses](pause-as-image.md), [columns computed from other rows](velocity-names.md), [send times](send-timing.md), [audits](privacy-audit.md), [a cap per card](card-cap.md), [checks of the proof](proof-check-2.md) |
 | Lost disks | [Detection](rollback-detection.md), [neighbors' summaries](ledger-summaries.md), [what is impossible](limits-after-a-lost-disk.md), [two copies](two-copies.md), [backups](backup-and-restore.md) |
 | The local model | [Its purpose](local-model.md), [refits](local-refit.md), [replay](local-replay.md), [card history](card-history.md) |
 | Storage | [Logs](log-format.md), [ids](id-store.md), [parity](id-parity.md), [migrations](migrations.md), [bytes written](disk-writes.md), [erasure](erasure.md) |
