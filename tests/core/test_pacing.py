@@ -31,7 +31,8 @@ def test_batches_slow_down_with_the_overload_and_recover(tmp_path, is_late, inte
     network = start_network(tmp_path)
     network.learners[0].set_overloaded(True, is_late)
     network.run_rounds(20)
-    assert count_acknowledgements(network, 60) == 60 / interval
+    # The credit of the idle rounds advances the writes by less than one of the longest intervals.
+    assert count_acknowledgements(network, 120) == 120 / interval + is_late
     network.learners[0].set_overloaded(False)
     network.run_rounds(140)
     assert count_acknowledgements(network, 20) == 20
@@ -78,3 +79,18 @@ def test_refits_continue_at_a_lower_rate():
     assert refit_rounds == [0, REFIT_INTERVAL_ROUNDS, 2 * REFIT_INTERVAL_ROUNDS]
     pacer.start_round(is_overloaded=False, is_late=False)
     assert pacer.may_refit
+
+
+def test_learners_that_become_overloaded_together_write_in_different_rounds():
+    pacers, write_counts = [WritePacer() for _ in range(80)], []
+    for index, pacer in enumerate(pacers):
+        pacer.phase = index / len(pacers)
+    for _ in range(REFIT_INTERVAL_ROUNDS):
+        writers = [pacer for pacer in pacers if pacer.start_round(True, True)]
+        refitters = [pacer for pacer in pacers if pacer.may_refit]
+        for pacer in writers:
+            pacer.record_batch_write()
+        for pacer in refitters:
+            pacer.record_refit()
+        write_counts.append((len(writers), len(refitters)))
+    assert set(write_counts[20:]) == {(2, 0), (2, 1)}

@@ -7,7 +7,7 @@ from unittest import mock
 
 import pytest
 
-from meshwell.core import RoundOutput
+from meshwell.core import Instant, RoundOutput
 from meshwell.node import round_driver
 from meshwell.node.counters import TransportCounters
 
@@ -23,10 +23,10 @@ class ManualDriver:
         self.time_s = self.timer_expiry_s = 0.0
         self.has_current_settings = True
         self.counters, self.log = TransportCounters(), mock.Mock()
-        self.learner = mock.Mock(run_round=self._run_round)
+        self.learner = mock.Mock(run_round=self._run_round, is_awaiting_frames=False)
         self.learner.row_steps.is_pending = False
-        self._run_round(None)
-        network, loop = mock.Mock(), mock.Mock()
+        self._run_round(Instant(0, 0))
+        self.network, loop = mock.Mock(), mock.Mock()
         clock = SimpleNamespace(monotonic=lambda: self.time_s, time=lambda: self.time_s)
         monkeypatch.setattr(round_driver, "time", clock)
         monkeypatch.setattr(round_driver, "create_timer", lambda: -1)
@@ -35,7 +35,7 @@ class ManualDriver:
         round_driver.RoundDriver(
             self.learner,
             ROUND_INTERVAL_S,
-            network,
+            self.network,
             writer=mock.Mock(),
             metrics=mock.Mock(),
             counters=self.counters,
@@ -54,15 +54,15 @@ class ManualDriver:
     def _set_timer(self, _, delay_s):
         self.timer_expiry_s = self.time_s + delay_s
 
-    def _run_round(self, _):
-        schedule_round = self.learner.schedule_round = int(self.time_s / ROUND_INTERVAL_S)
+    def _run_round(self, now):
+        schedule_round = self.learner.schedule_round = int(now.monotonic_s / ROUND_INTERVAL_S)
         self.learner.next_deadline_s = (schedule_round + 1) * ROUND_INTERVAL_S + DEADLINE_OFFSET_S
         return RoundOutput([], [], [], [])
 
 
 @pytest.mark.parametrize(
     ("lateness_s", "on_time_count", "skipped_count"),
-    [(0.001, 1, 0), (0.099, 1, 0), (0.101, 0, 0), (0.16, 0, 1), (0.3, 0, 1), (2.0, 0, 10)],
+    [(0.001, 1, 0), (0.099, 1, 0), (0.101, 0, 0), (0.16, 0, 0), (1.01, 0, 5), (2.0, 0, 10)],
 )
 def test_a_round_counts_its_own_lateness_and_the_rounds_that_it_skips(
     monkeypatch, lateness_s, on_time_count, skipped_count
@@ -74,6 +74,28 @@ def test_a_round_counts_its_own_lateness_and_the_rounds_that_it_skips(
     assert driver.counters == TransportCounters(2, on_time_count + 1, skipped_count)
     logged_counts = [call.kwargs["skipped_count"] for call in driver.log.write_event.mock_calls]
     assert logged_counts == ([] if on_time_count else [skipped_count])
+
+
+@pytest.mark.parametrize("lateness_s", [0.3, 0.95])
+def test_a_lagging_learner_runs_every_round_and_catches_up(monkeypatch, lateness_s):
+    driver = ManualDriver(monkeypatch)
+    driver.advance_clock(driver.learner.next_deadline_s + lateness_s)
+    while driver.time_s < 4.1:
+        driver.advance_clock(0.001)
+    assert driver.learner.schedule_round == driver.counters.round_count == 20
+    assert driver.counters.skipped_round_count == 0
+
+
+def test_a_late_round_waits_for_frames_only_until_its_timeout(monkeypatch):
+    driver = ManualDriver(monkeypatch)
+    driver.learner.is_awaiting_frames, deadline_s = True, driver.learner.next_deadline_s
+    driver.advance_clock(deadline_s + 0.06)
+    while not driver.counters.round_count:
+        driver.advance_clock(0.001)
+    assert 0.8 <= driver.time_s - deadline_s < 1
+    assert driver.counters == TransportCounters(round_count=1)
+    first, *others = (call.args[1] for call in driver.network.deliver_frames.mock_calls)
+    assert (first, set(others)) == (False, {True})
 
 
 def test_a_postponed_round_runs_as_soon_as_the_settings_are_current(monkeypatch):

@@ -57,6 +57,7 @@ def test_score_is_answered_between_the_steps_of_a_large_batch():
         wall_s=0.0,
         local_features=SimpleNamespace(is_used=False),
         check_room=lambda *_: None,
+        has_batch=lambda *_: False,
         submit_batch=lambda *_: events.append("batch"),
     )
     writer = SimpleNamespace(start_batch_write=lambda _: None)

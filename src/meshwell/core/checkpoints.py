@@ -25,6 +25,7 @@ class CheckpointScheduler:
         self._checkpoint_tick = draw_integer(random_source, 2) % CHECKPOINT_INTERVAL_TICKS
         # Refits, checkpoints and segment writes start in a step that differs between learners.
         self.background_step = self._checkpoint_tick % CYCLE_ROUND_COUNT
+        writes.pacer.phase = self._checkpoint_tick / CHECKPOINT_INTERVAL_TICKS
         self._previous_tick = 0
 
     def schedule_background_work(self, tick: int) -> None:

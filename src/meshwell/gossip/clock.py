@@ -49,6 +49,7 @@ MAX_SAMPLE_COUNT = 64  # per link, because no vote consumes those of a subscribe
 PHASE_DEADBAND_ROUNDS = 0.15
 MIN_PHASE_ROUNDS = 0.45  # Smaller corrections may be sampling error, and are not made.
 MAX_PHASE_STEP_ROUNDS = 0.2  # With the send jitter, a larger step could skip a round.
+SKIP_MEMORY_TICKS = 50  # A host that lacks a tenth of the CPU time skips rounds this often.
 
 
 class Instant(msgspec.Struct, frozen=True, gc=False):
@@ -108,12 +109,18 @@ class RoundClock:
         self._tallies = TallySet(own_slot, self._tolerance_rounds)
         self.votes = SignedVotes(own_slot, self._tolerance_rounds, self._tallies.epoch_round_count)
         self._tick = self._dissent_round_count = self._ballot_round_count = 0
+        self.is_overloaded, self._skip_expiry_tick = False, 0  # The driver sets the first.
         self.ballot = NO_BALLOT
         self._locate_round(now)
 
     @property
     def has_ballot_timed_out(self) -> bool:
         return self._tick > MAX_DISPUTE_EPOCHS * self._tallies.epoch_round_count
+
+    @property
+    def is_skipping_rounds(self) -> bool:
+        """Whether the host lacks the CPU time even for the rounds."""
+        return self.is_overloaded and self._tick < self._skip_expiry_tick
 
     @property
     def is_disputed(self) -> bool:
@@ -143,7 +150,10 @@ class RoundClock:
         """
         self._neighbors = neighbors
         self._tick += 1
+        next_round = self.schedule_round + 1
         self._locate_round(now)
+        if self.schedule_round > next_round and self._tick > 1:
+            self._skip_expiry_tick = self._tick + SKIP_MEMORY_TICKS
         is_voting = is_joining or self._tick % VOTE_INTERVAL_ROUNDS == 0
         is_voting |= self.ballot is not NO_BALLOT
         for neighbor in neighbors:
@@ -153,7 +163,9 @@ class RoundClock:
             offsets = self._sample_schedules()
             if is_voting:
                 self._run_vote(now, offsets, is_joining)
-            self._correct_phase(offsets)
+            # Learners that skip rounds all see each other as behind, so all phases would drift.
+            if not self.is_skipping_rounds:
+                self._correct_phase(offsets)
 
     def read_confirmed_round(self, now: Instant) -> int:
         """Return `schedule_round`, less any large forward step that has not yet lasted."""

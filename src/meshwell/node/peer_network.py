@@ -88,11 +88,12 @@ class PeerNetwork:
             except PeerIdentityError as error:
                 self._drop_link(slot, error)
 
-    def deliver_frames(self, now: Instant) -> None:
+    def deliver_frames(self, now: Instant, is_repeated: bool = False) -> None:
+        """`is_repeated` is for each further call before one round."""
         learner = self._learner
         frames, errors = read_streams(self._streams, learner.max_frame_bytes, self._counters)
         if self._partial_frame_slots:
-            for slot in self._partial_frame_slots:
+            for slot in () if is_repeated else self._partial_frame_slots:
                 count = self._delayed_frame_counts[slot] + 1
                 self._delayed_frame_counts[slot] = min(count, MAX_TRANSFER_FRAMES)
             self._partial_frame_slots.difference_update(frames)
@@ -101,7 +102,7 @@ class PeerNetwork:
                 if not link_frames:
                     self._partial_frame_slots.add(slot)
                     learner.record_partial_frame(slot)
-                is_extra = False
+                is_extra = is_repeated
                 for frame in link_frames:
                     if is_extra:
                         self._count_extra_frame(slot)

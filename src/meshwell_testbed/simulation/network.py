@@ -111,8 +111,7 @@ class NetworkInterface:
                 is_dial = message.kind is MessageKind.DIAL
                 self._refuse_message(message, MessageKind.REFUSAL if is_dial else MessageKind.RESET)
 
-    def run_round(self, learner: Learner, now: Instant) -> RoundOutput:
-        """Deliver the buffered frames, run the learner's round, and send what it returns."""
+    def deliver_frames(self, learner: Learner, now: Instant) -> None:
         for slot, link in list(self._links.items()):
             if link.has_partial_frame and not link.received_frames:
                 learner.record_partial_frame(slot)
@@ -125,6 +124,10 @@ class NetworkInterface:
                     raise
                 self._close_link(slot)
                 learner.close_link(slot)
+
+    def run_round(self, learner: Learner, now: Instant) -> RoundOutput:
+        """Deliver the buffered frames, run the learner's round, and send what it returns."""
+        self.deliver_frames(learner, now)
         output = learner.run_round(now)
         for slot in output.close_slots:
             self._close_link(slot)

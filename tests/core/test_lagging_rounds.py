@@ -1,0 +1,155 @@
+"""Learners that wait for a core at each wake-up, as on an overloaded host."""
+
+import random
+from collections import Counter
+from unittest.mock import Mock
+
+import pytest
+
+from meshwell.core import BatchRequest, Instant
+from meshwell.core.peers import OVERLOAD_REQUEST_INTERVAL_TICKS
+from meshwell.core.round_timer import MAX_LAG_S, RoundTimer
+from meshwell.gossip import decode_frame
+from meshwell.learning import CYCLE_ROUND_COUNT, SharedModel
+from meshwell.learning.averaging import Averager
+from tests.core.network import ROUND_INTERVAL_S, Network
+
+MEMBER_COUNT = 10
+SEEDS = range(3)
+
+
+class OverloadedHost:
+    """Drives a settled `Network` as `RoundDriver` does. A round's frames leave after `wait_s`."""
+
+    def __init__(self, directory, seed=0):
+        self.network, self.rng = Network(directory, MEMBER_COUNT), random.Random(seed)
+        self.network.run_rounds(60)
+        learners = self.network.learners
+        self._timers = {
+            slot: RoundTimer(learner, ROUND_INTERVAL_S, self.rng.random)
+            for slot, learner in learners.items()
+        }
+        self._wake_times_s = {slot: timer.due_s for slot, timer in self._timers.items()}
+        self._unsent_messages = {}
+        self.counts, self.lags_s = Counter(), {slot: [] for slot in learners}
+
+    def run_until(self, duration_s, draw_wait_s):
+        """`draw_wait_s(slot)` is the time for which a learner waits for a core."""
+        network, end_time_s = self.network, self.network.time_s + duration_s
+        while network.time_s < end_time_s:
+            slot = min(self._wake_times_s, key=self._wake_times_s.get)
+            network.time_s, timer = self._wake_times_s[slot], self._timers[slot]
+            if slot in self._unsent_messages:
+                network._interfaces[slot]._outbox += self._unsent_messages.pop(slot)
+                network._deliver_messages()
+                network.execute_writes(slot)
+                timer.finish_round(network.time_s)
+            elif self._attempt_round(slot):
+                self._wake_times_s[slot] += draw_wait_s(slot)  # It is preempted once.
+                continue
+            self._wake_times_s[slot] = timer.due_s + draw_wait_s(slot)
+
+    def _attempt_round(self, slot):
+        network, timer = self.network, self._timers[slot]
+        learner, interface = network.learners[slot], network._interfaces[slot]
+        instant = timer.start_attempt(network.now)
+        interface.deliver_frames(learner, instant)
+        if timer.postpone_round(network.time_s):
+            self.counts["postponed"] += 1
+            return False
+        self.lags_s[slot].append(network.time_s - learner.next_deadline_s)
+        next_round = learner.schedule_round + 1
+        frames = interface.run_round(learner, instant).frames
+        self._unsent_messages[slot] = interface.take_sent_messages()
+        self.counts["skipped"] += learner.schedule_round - next_round
+        self.counts["requests"] += any(decode_frame(data).needs_state for _, data in frames)
+        return True
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_rounds_that_wait_for_a_core_mix_every_neighbor(tmp_path, monkeypatch, seed):
+    host, mixed_counts, mix_step = OverloadedHost(tmp_path, seed), [], Averager.mix_step
+
+    def count_codes(averager, step, codes):
+        mixed_counts.append(len(codes))
+        return mix_step(averager, step, codes)
+
+    monkeypatch.setattr(Averager, "mix_step", count_codes)
+    start_rounds = [learner.schedule_round for learner in host.network.learners.values()]
+    host.run_until(30, lambda _: host.rng.uniform(0, 0.1))
+    link_count = sum(
+        (learner.schedule_round - start_round) * len(learner._peers.overlay.neighbor_slots)
+        for learner, start_round in zip(host.network.learners.values(), start_rounds, strict=True)
+    )
+    assert host.counts["skipped"] == 0
+    assert sum(mixed_counts) > 0.99 * link_count
+
+
+def test_a_learner_that_gets_its_core_never_waits_for_a_neighbor(tmp_path):
+    host = OverloadedHost(tmp_path)
+    host.run_until(20, lambda slot: host.rng.uniform(0, 0.5) * (slot < 6))
+    assert max(max(host.lags_s[slot]) for slot in range(6, MEMBER_COUNT)) == 0
+
+
+def test_a_minority_cannot_hold_a_learner_behind_the_others(tmp_path):
+    host = OverloadedHost(tmp_path)
+    late_slot = host.network.learners[0]._peers.overlay.neighbor_slots[0]
+    host.run_until(20, lambda slot: {0: 0.051, late_slot: 0.3}.get(slot, 0))
+    assert host.counts["postponed"] > 0
+    assert max(host.lags_s[0]) < 2 * ROUND_INTERVAL_S
+
+
+@pytest.mark.parametrize("lag_s", [0.01, 0.5, MAX_LAG_S + 0.01, 3_600])
+def test_a_lagging_round_sees_a_step_of_the_wall_clock_and_no_pause_is_hidden(tmp_path, lag_s):
+    learner = Network(tmp_path, 1).learners[0]
+    time_s = learner.next_deadline_s + lag_s
+    instant = RoundTimer(learner, ROUND_INTERVAL_S).start_attempt(Instant(time_s, time_s + 1e6))
+    assert instant.wall_s - instant.monotonic_s == pytest.approx(1e6, abs=1e-6)
+    assert time_s - instant.monotonic_s == pytest.approx(lag_s * (lag_s <= MAX_LAG_S))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_skipped_rounds_waste_no_row(tmp_path, seed):
+    host, row_count = OverloadedHost(tmp_path, seed), 0
+    network = host.network
+    host.run_until(5, lambda _: host.rng.uniform(0, 0.6))
+    for _ in range(60):
+        host.run_until(1, lambda _: host.rng.uniform(0, 0.6))
+        rows = network.create_rows(range(row_count + 1, row_count + 11))
+        sequence, row_count = row_count // 10, row_count + 10
+        network.learners[0].submit_batch(BatchRequest("p", sequence, None, rows), id)
+    assert host.counts["skipped"] > 100 * MEMBER_COUNT
+    assert len(network.shared_rows) < 0.1 * row_count
+    host.run_until(40, lambda _: 0)
+    assert sorted(row_id for row_id, _ in network.shared_rows) == list(range(1, row_count + 1))
+
+
+def test_a_learner_that_skips_rounds_requests_few_states(tmp_path, monkeypatch):
+    host = OverloadedHost(tmp_path)
+    host.run_until(5, lambda slot: 0.4 * (slot == 0))
+    model = host.network.learners[0]._shared
+    monkeypatch.setattr(SharedModel, "needs_state", property(lambda other: other is model))
+    monkeypatch.setattr(SharedModel, "answered_slots", ())
+    host.counts.clear()
+    start_count = len(host.lags_s[0])
+    host.run_until(120, lambda slot: 0.4 * (slot == 0))
+    interval_count = (len(host.lags_s[0]) - start_count) // OVERLOAD_REQUEST_INTERVAL_TICKS
+    assert 0 < host.counts["requests"] <= CYCLE_ROUND_COUNT * (interval_count + 1)
+
+
+@pytest.mark.parametrize("max_wait_s", [0.6, 1.0, 1.5])
+def test_skipped_rounds_move_no_schedule(tmp_path, max_wait_s):
+    host = OverloadedHost(tmp_path)
+    for _ in range(20):
+        host.run_until(10, lambda _: host.rng.uniform(0, max_wait_s))
+        assert all(abs(item._clock._phase_rounds) < 1 for item in host.network.learners.values())
+
+
+def test_a_learner_that_skips_rounds_applies_no_sums(tmp_path, monkeypatch):
+    host, apply_sums = OverloadedHost(tmp_path), Mock()
+    host.run_until(10, lambda _: host.rng.uniform(0, 0.6))
+    monkeypatch.setattr(SharedModel, "_apply_sums", apply_sums)
+    host.run_until(30, lambda _: host.rng.uniform(0, 0.6))
+    assert not apply_sums.called
+    host.run_until(10, lambda _: 0)
+    assert apply_sums.called
