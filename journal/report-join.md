@@ -125,9 +125,10 @@ other rows the first copy stands. Without that condition, 6 of the 12 seeds of t
 | The first copy always stands | By reasoning: it brings back the fraud list that precedes its transactions, the likelier mistake. |
 | A copy stands if its batch is mostly new, in any kind | By reasoning: a daily export of changed rows has the disputed ones among new ones. |
 | The kind with more controls so far on that day | Built first. An independent tester sent reviewed rows and then a shuffled feed. Its first 2% of copies lost, and the other export's value scored 12 to 18 times the usual. |
-| Also, a feed has more if most of its ids are new (chosen) | That value scores 0.97 to 0.98 times the usual in all 11 of the tester's orders, as without a second export. Disputed transactions after a labelled feed had been 2.9 logits off. |
+| Also, a feed of either kind has more if most of its ids on that day are new | It passed that script. Another tester added a product that only the labelled export had. That export then replaced the reviewed transactions, and the other product scored 0.00 of its rate. |
+| Also, *transactions* have more if most of their batch is new (chosen) | With batches of 500, the value scores 0.97 to 0.98 times the usual in all 11 orders of the first script, as without a second export, and the product 1.07. Disputed transactions after a labelled feed had been 2.9 logits off. |
 
-Labelled copies need that evidence for their own day, or a list of reviewed rows over 120 days would replace the transactions of the last 30. In a shuffled feed of 40-row batches, that loses one copy.
+A feed that is arriving and an export with a further product are equal until the feed ends, so each rule at arrival loses one of them. Transactions win that doubt, as before, and labelled rows lose it. An exact answer needs both copies in the store.
 Disputed rows that come first as `transactions` still stand against a feed of that kind, and against any feed if they were shared. Under `has_late_reports = false` no labelled row is stored, so they stand there too.
 
 ## Old rows: copy or new

@@ -24,7 +24,7 @@ def send_feeds(feeds, batch_row_count, is_shuffled):
             rows["time_s"] = (20_000 + DAY_COUNT * part / ROW_COUNT) * DAY_S
             rows["day"], rows["source"], rows["indexes"] = 1, is_labelled, feed_index
             labels = np.where(is_labelled, IS_FRAUD[part], LabelCode.TRANSACTION).astype(np.uint8)
-            counts.add_batch(rows, labels, first_rows)
+            counts.add_batch(labels, rows["time_s"], np.flatnonzero(first_rows["day"]))
             counts.mark_rows_without_controls(rows)
             is_kept = (first_rows["day"] == 0) | counts.find_preferred_copies(rows, first_rows)
             store[part[is_kept]] = rows[is_kept]
@@ -43,8 +43,8 @@ def test_feed_that_comes_first_stands(is_feed_labelled, batch_row_count, is_shuf
 @pytest.mark.parametrize("batch_row_count", [40, 500])
 @pytest.mark.parametrize("is_feed_labelled", [False, True])
 def test_feed_that_comes_second_stands(request, is_feed_labelled, batch_row_count, is_shuffled):
-    if is_feed_labelled and is_shuffled and batch_row_count == 40:
-        reason = "one labelled copy precedes its day's first new row"
+    if is_feed_labelled and (is_shuffled or batch_row_count == 40):
+        reason = "the first labelled copies of a day precede most of its controls"
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     feeds = (REVIEWED_IDS, not is_feed_labelled), (IDS, is_feed_labelled)
     assert send_feeds(feeds, batch_row_count, is_shuffled).all()
@@ -56,3 +56,21 @@ def test_labels_of_a_longer_period_replace_no_transaction(is_shuffled):
     assert not send_feeds([(recent_ids, False), (REVIEWED_IDS, True)], 500, is_shuffled)[
         recent_ids
     ].any()
+
+
+@pytest.mark.parametrize(
+    "is_feed_labelled",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it looks like a feed that is arriving"
+            ),
+        ),
+    ],
+)
+def test_export_with_a_further_product_replaces_no_reviewed_row(is_feed_labelled):
+    feed_ids, export_ids = IDS[IDS % 10 > 0], np.union1d(IDS[::10], REVIEWED_IDS)
+    feeds = (feed_ids, is_feed_labelled), (export_ids, not is_feed_labelled)
+    assert not send_feeds(feeds, 500, False)[feed_ids].any()

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from meshwell.arrays import BoolArray, Float64Array
+from meshwell.arrays import BoolArray, Float64Array, IntArray
 from meshwell.core.copy_sources import UNLABELLED, ControlCounts
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch
 from meshwell.features.batch import EarlierIdHash
@@ -87,6 +87,11 @@ class StoredRows(NamedTuple):
 
 def get_day(time_s: float) -> int:
     return int(min(max(time_s / DAY_S, 1), MAX_DAY))
+
+
+def _decode_times(rows: PackedBatch, arrival_s: float) -> Float64Array:
+    times_s = np.frombuffer(rows.transaction_times)
+    return np.where(times_s <= arrival_s + MAX_TIME_LEAD_S, times_s, -arrival_s)
 
 
 def _postpone_reports(times_s: Float64Array, transactions: Rows) -> Float64Array:
@@ -167,9 +172,7 @@ class ReportJoin:
 
     def create_rows(self, rows: PackedBatch, arrival_s: float, scores: bytes = b"") -> Rows:
         """Return transactions or labelled rows in the form of the store."""
-        batch = rows.unpack_columns()
-        times_s = batch.transaction_times
-        times_s = np.where(times_s <= arrival_s + MAX_TIME_LEAD_S, times_s, -arrival_s)
+        batch, times_s = rows.unpack_columns(), _decode_times(rows, arrival_s)
         stored = self.store.create_rows(batch.id_hashes, times_s, batch.indexes, get_day(arrival_s))
         stored["source"] = batch.labels != TRANSACTION  # UNLABELLED or LABELLED
         if scores and self.is_stored(rows):
@@ -182,10 +185,13 @@ class ReportJoin:
         rows["day"] *= rows["day"] >= self._first_day
         return rows
 
-    def start_batch(self, rows: PackedBatch, arrival_s: float, first_rows: Rows | None) -> None:
-        """Call with a whole batch that `is_stored`, before `add_transactions` gets any part."""
-        labels = np.frombuffer(rows.labels, np.uint8)
-        self._control_counts.add_batch(self.create_rows(rows, arrival_s), labels, first_rows)
+    def start_batch(self, rows: PackedBatch, arrival_s: float, copy_indexes: IntArray) -> None:
+        """Call with a whole batch that `is_stored`, before `add_transactions` gets any part.
+
+        The store has the ids of the rows at `copy_indexes`.
+        """
+        labels, times_s = np.frombuffer(rows.labels, np.uint8), _decode_times(rows, arrival_s)
+        self._control_counts.add_batch(labels, times_s, copy_indexes)
 
     def add_transactions(
         self,
