@@ -109,7 +109,7 @@ def test_a_lagging_round_sees_a_step_of_the_wall_clock_and_no_pause_is_hidden(tm
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_skipped_rounds_waste_no_row(tmp_path, seed):
+def test_rows_that_arrive_while_rounds_are_skipped_wait(tmp_path, seed):
     host, row_count = OverloadedHost(tmp_path, seed), 0
     network = host.network
     host.run_until(5, lambda _: host.rng.uniform(0, 0.6))
@@ -153,3 +153,26 @@ def test_a_learner_that_skips_rounds_applies_no_sums(tmp_path, monkeypatch):
     assert not apply_sums.called
     host.run_until(10, lambda _: 0)
     assert apply_sums.called
+
+
+@pytest.mark.xfail(strict=True, reason="A host that keeps skipping rounds learns nothing.")
+def test_a_host_that_keeps_skipping_rounds_still_shares_rows(tmp_path):
+    host = OverloadedHost(tmp_path)
+    host.run_until(10, lambda _: host.rng.uniform(0, 0.6))
+    rows = host.network.create_rows(range(1, 11))
+    host.network.learners[0].submit_batch(BatchRequest("p", 0, None, rows), id)
+    host.run_until(60, lambda _: host.rng.uniform(0, 0.6))
+    assert len(host.network.shared_rows) == 10
+
+
+@pytest.mark.xfail(strict=True, reason="The rows in those windows reach no model.")
+def test_no_window_closes_while_its_sums_would_be_refused(tmp_path, monkeypatch):
+    host, release_sums = OverloadedHost(tmp_path), SharedModel._release_sums
+    host.run_until(10, lambda _: host.rng.uniform(0, 0.6))
+
+    def check_release(model, windows):
+        assert not model.is_skipping_rounds or windows.is_intercept.all()
+        return release_sums(model, windows)
+
+    monkeypatch.setattr(SharedModel, "_release_sums", check_release)
+    host.run_until(30, lambda _: host.rng.uniform(0, 0.6))
