@@ -4,6 +4,7 @@ import pytest
 
 from tests.core.network import Network
 from tests.core.test_absent_clocks import cut_links
+from tests.core.test_warm_up import restart_learner, start_network
 
 
 def record_closed_windows(network):
@@ -59,3 +60,24 @@ def test_image_repeats_no_deferred_row(tmp_path, advanced_clocks):
     image.run_rounds(600)
     assert len(original.shared_rows) == 1
     assert not image.shared_rows
+
+
+@pytest.mark.parametrize("is_isolated", [False, True])
+@pytest.mark.parametrize("uptime_round_count", [40, 70, 100])
+def test_image_from_a_warm_up_repeats_no_row(tmp_path, uptime_round_count, is_isolated):
+    """The image resumes as soon as its original has shared a row."""
+    original, image = networks = [start_network(tmp_path / name, 60)[0] for name in "ab"]
+    for network in networks:
+        if is_isolated:
+            network.kill_learner(1)
+        restart_learner(network, True, 3, uptime_round_count)
+        if is_isolated:
+            network.start_learner(1)
+        network.shared_rows.clear()
+    original.run_rounds(20)  # A shorter gap is no pause.
+    while not original.shared_rows:
+        original.run_rounds(1)
+    resume_image(image, original, "all")
+    image.run_rounds(200)
+    assert image.shared_rows
+    assert not set(original.shared_rows) & set(image.shared_rows)

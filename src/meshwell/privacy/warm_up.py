@@ -57,6 +57,7 @@ class WarmUp:
         self._min_duration_s, self._max_lag_s = MAX_WARM_UP_S, max_lag_s
         self._is_over = self._is_start_logged = False
         self._hold_monotonic_s = -math.inf  # until which the last `hold_rows` applies
+        self._held_uptime_s = 0.0  # at that call
         self.is_lagging = True  # until the watermarks have caught up, by one step in each round
         self.is_blocked = False  # While the gate sets this, the row time stands still.
         self.max_reserved_s = math.inf
@@ -85,7 +86,13 @@ class WarmUp:
         """Call whenever the uptime is 0. Counts all downtimes but the longest as idle.
 
         The agreed time gives their sum, so whatever the own clocks miss adds to the longest.
+        A pause may be a resumed memory image, whose original needed a whole warm-up only after its
+        start or its last `hold_rows`. So that is when the downtime of a pause begins.
         """
+        if self._uptime_s and not self._latest_s:
+            downtime_s = monotonic_s - self._start_monotonic_s - self._held_uptime_s
+            self._idle_duration_s += min(downtime_s, self._max_downtime_s)
+            self._max_downtime_s = max(downtime_s, self._max_downtime_s)
         stop, self._stop_clocks, self._start_monotonic_s = self._stop_clocks, None, monotonic_s
         if stop is not None:
             durations_s = wall_s - stop.wall_s, monotonic_s - stop.monotonic_s
@@ -112,7 +119,7 @@ class WarmUp:
                 return False
             start_s = windows_end_s + self._duration_s + now.tolerance_s
             self.logged_times_s = (start_s, self._row_s), now.time_s
-        monotonic_s = self._start_monotonic_s + self._uptime_s
+        monotonic_s, self._held_uptime_s = self._start_monotonic_s + self._uptime_s, self._uptime_s
         self._hold_monotonic_s = monotonic_s + self._duration_s + now.tolerance_s
         return True
 
@@ -125,7 +132,8 @@ class WarmUp:
         """`uptime_s` restarts after a pause or a clock jump, when `RoundTime.start_s` moves."""
         if uptime_s < self._uptime_s:
             is_idle = not (self._is_over or is_resumed)
-            self._idle_duration_s = (self._idle_duration_s + self._uptime_s) * is_idle
+            self._idle_duration_s = (self._idle_duration_s + self._held_uptime_s) * is_idle
+            self._held_uptime_s = 0.0
         self._uptime_s, self._wall_s = uptime_s, wall_s
 
     def set_share_delay(self, min_share_delay_s: float, tolerance_s: float) -> None:
