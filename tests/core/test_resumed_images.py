@@ -81,3 +81,23 @@ def test_image_from_a_warm_up_repeats_no_row(tmp_path, uptime_round_count, is_is
     image.run_rounds(200)
     assert image.shared_rows
     assert not set(original.shared_rows) & set(image.shared_rows)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="before the first neighbor, a step of the wall clock looks like its repair",
+)
+def test_image_from_before_the_first_neighbor_with_a_frozen_uptime_repeats_no_row(tmp_path):
+    original, image = networks = [start_network(tmp_path / name, 60)[0] for name in "ab"]
+    for network in networks:
+        network.kill_learner(1)
+        restart_learner(network, True, 3, 40)
+        network.shared_rows.clear()
+    original.start_learner(1)
+    while not original.shared_rows:
+        original.run_rounds(1)
+    image.wall_errors_s = dict.fromkeys([0, 1], original.time_s - image.time_s)
+    image.start_learner(1)
+    image.run_rounds(300)
+    assert not set(original.shared_rows) & set(image.shared_rows)
