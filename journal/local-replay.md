@@ -203,3 +203,14 @@ Large amounts are always fraud there. Their bins have 773 sampled frauds and thr
 Release 0.5.0 counted each control in full, which is overconfident and right in this case. The exact row counts could tell, by reweighting each value's controls. That was not built.
 
 **Removing the floor** does not bring members nearer to their best alternative. With reports, 14 of 43 stay over 1% behind, and 10 instead of 7 are over 2% behind.
+
+### On fresh seeds
+
+| Measurement | Result |
+| --- | --- |
+| `benchmarks.local_alternatives DIRECTORY family:{50..57}:12 uneven:50:24`, prompt labels | 11 of 96 members over 1% behind; the worst 2.7% |
+| With reports after 20 s | **31 of 96, and the worst 25%.** With the floor's earlier step, 29. The six worst are one alliance, behind only the plain learner. |
+| `benchmarks.local_long_history 11 12 13 14` | 0.603, 0.590, 0.748, 0.697; the plain learner 0.695, 0.660, 0.676, 0.705 |
+| `tests.local_model.irregular_feeds 9700000 2000` | 0.43 to 2.3 times the rate. Five miss their limits, as they did before these changes. |
+| `benchmarks.card_history 21 22`, stolen cards | 0.722, 0.735; LightGBM 0.733, 0.741 |
+| Compromised terminals | **0.619**, 0.628; LightGBM 0.656, 0.634 |

@@ -24,7 +24,7 @@ def send_feeds(feeds, batch_row_count, is_shuffled):
             rows["time_s"] = (20_000 + DAY_COUNT * part / ROW_COUNT) * DAY_S
             rows["day"], rows["source"], rows["indexes"] = 1, is_labelled, feed_index
             labels = np.where(is_labelled, IS_FRAUD[part], LabelCode.TRANSACTION).astype(np.uint8)
-            counts.add_batch(labels, rows["time_s"], np.flatnonzero(first_rows["day"]))
+            counts.add_batch(labels, rows["time_s"], np.inf, np.flatnonzero(first_rows["day"]))
             counts.mark_rows_without_controls(rows)
             is_kept = (first_rows["day"] == 0) | counts.find_preferred_copies(rows, first_rows)
             store[part[is_kept]] = rows[is_kept]

@@ -8,6 +8,7 @@ This reads rows with other ids, so it may decide nothing that is shared.
 """
 
 from collections import Counter
+from itertools import compress
 
 import numpy as np
 
@@ -19,6 +20,7 @@ from meshwell.storage.transaction_segments import Rows
 # A stored row's `source`. The last is a labelled row that preceded its day's labelled controls.
 UNLABELLED, LABELLED, WITHOUT_CONTROLS = range(SOURCE_COUNT := 3)
 ALL_DAYS = 0  # the day of a row without a time, whose counts include those of every day
+CHUNK_ROW_COUNT = 8_192  # Larger temporary arrays cause page faults.
 
 
 def _compute_days(times_s: Float64Array) -> IntArray:
@@ -30,17 +32,28 @@ class ControlCounts:
         self.counts = Counter(counts)  # by `SOURCE_COUNT * day + source`
         self._has_new_controls = self._is_mostly_new = False  # of the last batch
 
-    def add_batch(self, labels: ByteArray, times_s: Float64Array, copy_indexes: IntArray) -> None:
-        """Call with a whole batch, before any of its rows is passed to another method."""
+    def add_batch(
+        self, labels: ByteArray, times_s: Float64Array, max_time_s: float, copy_indexes: IntArray
+    ) -> None:
+        """Call with a whole batch, before any of its rows is passed to another method.
+
+        A time after `max_time_s` is missing.
+        """
         is_control, source = labels != LabelCode.FRAUD.value, int(labels[0] < LabelCode.TRANSACTION)
         is_control[copy_indexes] = False
-        days = _compute_days(times_s[is_control])
-        self._has_new_controls, self._is_mostly_new = len(days) > 0, len(days) > len(copy_indexes)
-        self.counts[SOURCE_COUNT * ALL_DAYS + source] += len(days)
-        if len(days := days[days != ALL_DAYS]):
-            counts = np.bincount(days - (first_day := int(days.min())))
-            for index in np.flatnonzero(counts).tolist():
-                self.counts[SOURCE_COUNT * (first_day + index) + source] += int(counts[index])
+        count = int(np.count_nonzero(is_control))
+        self._has_new_controls, self._is_mostly_new = count > 0, count > len(copy_indexes)
+        self.counts[SOURCE_COUNT * ALL_DAYS + source] += count
+        is_control &= (times_s >= DAY_S) & (times_s <= max_time_s)
+        for start in range(0, len(labels), CHUNK_ROW_COUNT):
+            part = slice(start, start + CHUNK_ROW_COUNT)
+            if not len(part_times_s := times_s[part][is_control[part]]):
+                continue
+            first_day, counts = int(part_times_s.min() / DAY_S), [len(part_times_s)]
+            if int(part_times_s.max() / DAY_S) > first_day:
+                counts = np.bincount(_compute_days(part_times_s) - first_day).tolist()
+            for day, count in compress(enumerate(counts, first_day), counts):
+                self.counts[SOURCE_COUNT * day + source] += count
 
     def mark_rows_without_controls(self, rows: Rows) -> None:
         if rows["source"][0] == LABELLED:

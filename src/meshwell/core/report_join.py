@@ -89,11 +89,6 @@ def get_day(time_s: float) -> int:
     return int(min(max(time_s / DAY_S, 1), MAX_DAY))
 
 
-def _decode_times(rows: PackedBatch, arrival_s: float) -> Float64Array:
-    times_s = np.frombuffer(rows.transaction_times)
-    return np.where(times_s <= arrival_s + MAX_TIME_LEAD_S, times_s, -arrival_s)
-
-
 def _postpone_reports(times_s: Float64Array, transactions: Rows) -> Float64Array:
     """Return times that are not before the later instant of each report's transaction.
 
@@ -172,7 +167,9 @@ class ReportJoin:
 
     def create_rows(self, rows: PackedBatch, arrival_s: float, scores: bytes = b"") -> Rows:
         """Return transactions or labelled rows in the form of the store."""
-        batch, times_s = rows.unpack_columns(), _decode_times(rows, arrival_s)
+        batch = rows.unpack_columns()
+        times_s = batch.transaction_times
+        times_s = np.where(times_s <= arrival_s + MAX_TIME_LEAD_S, times_s, -arrival_s)
         stored = self.store.create_rows(batch.id_hashes, times_s, batch.indexes, get_day(arrival_s))
         stored["source"] = batch.labels != TRANSACTION  # UNLABELLED or LABELLED
         if scores and self.is_stored(rows):
@@ -190,8 +187,11 @@ class ReportJoin:
 
         The store has the ids of the rows at `copy_indexes`.
         """
-        labels, times_s = np.frombuffer(rows.labels, np.uint8), _decode_times(rows, arrival_s)
-        self._control_counts.add_batch(labels, times_s, copy_indexes)
+        labels, times_s = (
+            np.frombuffer(rows.labels, np.uint8),
+            np.frombuffer(rows.transaction_times),
+        )
+        self._control_counts.add_batch(labels, times_s, arrival_s + MAX_TIME_LEAD_S, copy_indexes)
 
     def add_transactions(
         self,
