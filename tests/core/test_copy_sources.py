@@ -74,3 +74,9 @@ def test_export_with_a_further_product_replaces_no_reviewed_row(is_feed_labelled
     feed_ids, export_ids = IDS[IDS % 10 > 0], np.union1d(IDS[::10], REVIEWED_IDS)
     feeds = (feed_ids, is_feed_labelled), (export_ids, not is_feed_labelled)
     assert not send_feeds(feeds, 500, False)[feed_ids].any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its controls are more numerous")
+def test_labelled_export_with_a_larger_product_replaces_no_reviewed_row():
+    feed_ids, export_ids = IDS[::3], np.union1d(IDS[IDS % 3 > 0], REVIEWED_IDS)
+    assert not send_feeds([(feed_ids, False), (export_ids, True)], 5_000, False)[feed_ids].any()
