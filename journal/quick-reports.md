@@ -90,3 +90,18 @@ It was not built, and [the pause at a change of feed](change-of-feed.md) remains
 | A slope weighted by the earlier frauds instead of the rows | It is up to 0.1 higher. The snapshot's log loss falls from 0.093 to 0.089, and it goes back by 0.47. |
 
 The slope of a filter on its own past mixes persistence with noise and memory. A slow mean of each weight would separate the lasting part, and also needs that fourth row.
+
+## Three further seeds
+
+The results above do not hold on seeds 611 to 613, at `39e19476`. **The aim of 0.85 is missed at both sizes.**
+
+| Seed | 611 | 612 | 613 | Mean | Mean at the true level |
+| --- | --- | --- | --- | --- | --- |
+| Exact sums, 100 members | 0.738 | 0.785 | 0.797 | 0.773 | 0.821 |
+| Its median member alone | 0.576 | 0.599 | 0.637 | 0.604 | 0.613 |
+| Exact sums, 600 members | 0.744 | 0.801 | 0.835 | 0.793 | 0.842 |
+| Its median member alone | 0.527 | 0.588 | 0.630 | 0.581 | 0.597 |
+| `simulate.py 10 0.2 22500 SEED` | 0.361 | 0.536 | 0.710 | 0.536 | |
+| Its median member's local model alone | 0.337 | 0.480 | 0.636 | 0.484 | |
+
+On exact sums, the late level costs 0.05: mean scores reached 1.9 times the fraud rate. The snapshot has not regressed, because seed 11 now gives 0.684. The local model alone has improved there, from 0.502 to 0.565.
