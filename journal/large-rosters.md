@@ -66,17 +66,17 @@ roster change, do 5,000 learners keep every promise, and what do they send and h
 
 Each run has 1,500 rounds, a share delay of 5 s, three sites with round trips of 30 to 80 ms, and 0.1% loss. A quarter of the members are cut off for 58 s. Meanwhile a tenth lose power for 10 s, and a signed version adds a member.
 
-| | 40 machines, `34805daf`, seed 81 | 80 machines, `34805daf`, seed 82 |
-| --- | --- | --- |
-| CPU time that the machines' hosts took | 1 to 18%; 37 to 43% at three machines | 0 to 11%; 26% at one |
-| Members with a record | 4,500 | 5,000 |
-| Gain share | 0.899 | 0.956 |
-| Rows shared | 94.9% | 98.6% |
-| Rounds on time | 80% | 99.2% |
-| Sent per round, kB | 71 | 25 |
-| The survivors' worst 10 s: acknowledgement p99; score p99, s | 146; 19 | 8.1; 5.1 |
-| Peak disagreement | 0.77 | 0.28 |
-| Violations, all of P5 | 14 | 6 |
+| | 40 machines, `34805daf`, seed 81 | 80 machines, `34805daf`, seed 82 | 80 machines, `4de36513`, seed 84 |
+| --- | --- | --- | --- |
+| CPU time that the machines' hosts took | 1 to 18%; 37 to 43% at three machines | 0 to 11%; 26% at one | 0 to 24%; 32 to 58% at five |
+| Members with a record | 4,500 | 5,000 | 5,000 |
+| Gain share | 0.899 | 0.956 | 0.949 |
+| Rows shared | 94.9% | 98.6% | 97.5% |
+| Rounds on time | 80% | 99.2% | 98.0% |
+| Sent per round, kB | 71 | 25 | 29 |
+| The survivors' worst 10 s: acknowledgement p99; score p99, s | 146; 19 | 8.1; 5.1 | 34; 14 |
+| Peak disagreement | 0.77 | 0.28 | 0.37 |
+| Violations, all of P5 | 14 | 6 | 0 |
 
 **The first run measured overload.** With recording, a learner took 7.1 ms per round there. Four machines fell so far behind that they had not finished after twice the run's length, and their members lack a record. So the second run has twice the machines.
 
@@ -87,4 +87,7 @@ The version had reached all 5,000 members 32 s after its publication, and 16 s a
 **One member that was cut off went back by 0.7.** It published a step in the seconds before it paused, and the heal undid it. Reachability takes up to eight cycles to drop the other side, so only a lag of eight cycles on every snapshot would exclude that. That was not tried.
 The sixth violation is a disagreement of 0.154, against the bound of 0.15, 600 rounds after the heal.
 
-The rows that were not shared equal 42 s of the feeds that lost power, whose backlog is late after a crash. 25 kB is the mean of a young alliance with a heal; a run of 600 with the same length and faults was not made.
+**The third run has [lagging rounds](lagging-rounds.md).** Its hosts were much busier, so it does not compare the latencies of the two designs. Its busiest machine, which lost 58% of its time, finished with the others,
+where those that lost 40% in the first run did not; but it had half as many learners. The member that goes back depends on the timing of a step, so one run without it shows no fix.
+
+In the second run, the rows that were not shared equal 42 s of the feeds that lost power, whose backlog is late after a crash. 25 kB is the mean of a young alliance with a heal; a run of 600 with the same length and faults was not made.
