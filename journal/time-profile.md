@@ -106,6 +106,30 @@ Alternately with 0.5.0 on one machine, `--members 1000 --rounds 300 --seed 73`:
 At `86fa2d39` with `--seed 74`, 1,500 learners still collapse: gain shares of 0.27 and -0.01, 100% and 75% of the rows shared, and 0 and 43 violations. The first was a snapshot that went back by 0.11.
 That record was not kept, and the cause is not traced. 2,000 learners took 96 GiB and reached round 300, but the run was ended before its evaluation.
 
+## Release 0.6.0
+
+The same command with `--seed 0`, one run on a third machine of that size, whose host took 2% of the cores' time. The source was that of `3fd90d81` with the fix of the warm-up.
+
+| Main job | |
+| --- | --- |
+| The command; its paced rounds, s | 829; 600 |
+| CPU per round, ms | 3.26 |
+| Machine time of the rounds; its limit, s | **184; 36** |
+| Started | 12.4, 17.6, 18.7 |
+| Active | 57.4, 57.5, 57.6 |
+| Last batch acknowledged | 657.1, 657.1, 657.2 |
+| Stopped | 692, 693, 694 |
+| Acknowledgement: median; slowest 1%, ms | 2.8; 11.6 |
+| Score: median; slowest 1%, ms | 1.4; 3.5 |
+| A learner is on a core; waits for one; is blocked; is idle | 1.6; 0.1; 0.4; 98% |
+| Its CPU time: interpreter; NumPy; own native code; other libraries | 48; 7; 11; 11% |
+| TLS; the kernel's network code; disk code; page faults; other | 3; 5; 6; 3; 6% |
+| All cores: learners; test bed and kernel threads; idle | 31; 7; 63% |
+| Disk: writes/s; MB/s | 15,300; 82 |
+| Gain share; rows shared | 0.945; 100% |
+
+The shares have not moved, and there is no tail of learners. 78% of the slowest acknowledgements fall in 30 seconds, in which ten times as many learners are blocked as otherwise.
+
 ## What stands between a round and half of release 0.5.0's
 
 [Side by side](idle-round.md) at `6c6d6e3e`, a round with 1,500 rows/s took 3.2 ms, and 0.5.0's took 3.1 to 3.2. Half is therefore 1.6 ms, and a learner without any rows already takes 1.7.
