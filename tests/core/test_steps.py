@@ -87,3 +87,25 @@ def test_no_step_of_the_largest_batch_holds_the_event_loop(tmp_path):
             durations_s += batch_durations_s
         runs.append(durations_s)
     assert np.min(runs, axis=0).max() < 0.002
+
+
+@pytest.mark.parametrize(
+    "step_row_count",
+    [
+        10_000,
+        pytest.param(
+            TRAINED_ROWS_PER_STEP,
+            marks=pytest.mark.xfail(
+                strict=True, reason="the refit schedule sees only the steps of a large batch"
+            ),
+        ),
+    ],
+)
+def test_large_batch_is_refitted_at_once(tmp_path, step_row_count):
+    network = start_network(tmp_path)
+    schedule = network.learners[0]._logged.local_model._schedule
+    schedule.start_refit(100_000)
+    schedule._credit = 0.0  # as after four pauses of the feed
+    rows = network.create_rows(range(1, 10_001), 100.0, LabelCode.TRANSACTION).pack_columns()
+    apply_batch(network, rows, step_row_count)
+    assert schedule._fitted_row_count != 100_000  # A refit has started.
