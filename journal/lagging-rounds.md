@@ -70,7 +70,7 @@ Each part by itself, in single runs at different times:
 | Wait only if two or three neighbors are missing | Cheaper, and recovered sooner in one pair, but mixed 1 neighbor instead of 1.7 in a collapse |
 | Retry within 0.2 or 0.8 rounds, instead of 0.5 | Not resolved |
 | A scheduler slice of 20 ms | Rounds are preempted less, but mix no more reliably |
-| After a skip, sleep until the next cycle | 1.5 neighbors mixed instead of 2.4 |
+| After a skip, sleep until the next cycle | 1.6 neighbors mixed instead of 2.4 |
 | Do not restart the short interval between state requests when members keep returning | No effect in a simulation of 160 members, 16 of which paused repeatedly |
 
 ## What remains
