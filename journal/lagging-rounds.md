@@ -80,3 +80,21 @@ Each part by itself, in single runs at different times:
 - The agreed time is read once per cycle, so a round that is 2 s late can count as a pause of 3.4 s. That probably causes the late and skipped rows of a collapse.
 - Scores wait for a core, and behind each other on one connection. Batches do not hold the event loop for long, so a queue of their own would not help.
 - The profile of a young round is flat: 0.65 ms for frames, 1.2 for the rule's stages, and nothing else above 0.2. No CPU time or write was saved.
+
+## Beside release 0.5.0
+
+`meshwell bench --members 600 --rounds 1000 --seed 83`, alternately on one machine of 32 cores. No run had a violation.
+
+| Three runs each | 0.5.0 | `3fd90d81` |
+| --- | --- | --- |
+| The virtual CPUs' wait for the host, s | 3,699; 200; 48 | 1,249; 580; 523 |
+| CPU per round, ms | 4.78; 3.25; 3.10 | 4.04; 3.86; 4.07 |
+| Gain share | -0.041; 0.933; 0.936 | 0.930; 0.929; 0.931 |
+| Rows shared, % | 0.2; 100; 100 | 100; 100; 100 |
+| Rounds on time, % | 93.9; 99.99; 100 | 99.90; 99.98; 99.91 |
+| Acknowledgement p99, ms | 83,000; 68; 83 | 775; 715; 601 |
+| Score p99, ms | 1,480; 6.3; 5.2 | 21; 19; 16 |
+| Sent per round, kB | 14.6; 16.5; 16.2 | 19.0; 19.1; 19.2 |
+| Written per round, kB | 15.4; 27.2; 27.1 | 23.0; 23.5; 23.7 |
+
+**The median round costs 1.24 times 0.5.0's, and the tails are worse than in its two calm runs.** The host was busier during the new code's runs than in those two, so how much of that is the code's is not resolved.
