@@ -45,3 +45,8 @@ The simulated operator no longer empties a damaged marker, which had excused a l
 marker stops is now a violation. The three exemptions for a wrong clock with a lost disk were turned off one at a
 time, and each is still needed: rounds fell or recurred after an isolated start, and after errors of 30 s and 80 s
 that all members shared.
+
+## Release 0.6.0
+
+Of the seeds 61000000 to 61000999, only 61000753 fails: 104 rounds after a heal, one snapshot goes back by 0.17 to its content from before a power loss. It fails alike at `34805daf`, and is not traced.
+It has no expected failure of its own, because a replay is exact only on the same processor type.

@@ -155,7 +155,9 @@ def test_a_learner_that_skips_rounds_applies_no_sums(tmp_path, monkeypatch):
     assert apply_sums.called
 
 
-@pytest.mark.xfail(strict=True, reason="A host that keeps skipping rounds learns nothing.")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="A host that keeps skipping rounds learns nothing."
+)
 def test_a_host_that_keeps_skipping_rounds_still_shares_rows(tmp_path):
     host = OverloadedHost(tmp_path)
     host.run_until(10, lambda _: host.rng.uniform(0, 0.6))
@@ -165,7 +167,9 @@ def test_a_host_that_keeps_skipping_rounds_still_shares_rows(tmp_path):
     assert len(host.network.shared_rows) == 10
 
 
-@pytest.mark.xfail(strict=True, reason="The rows in those windows reach no model.")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="The rows in those windows reach no model."
+)
 def test_no_window_closes_while_its_sums_would_be_refused(tmp_path, monkeypatch):
     host, release_sums = OverloadedHost(tmp_path), SharedModel._release_sums
     host.run_until(10, lambda _: host.rng.uniform(0, 0.6))

@@ -96,7 +96,9 @@ def test_no_step_of_the_largest_batch_holds_the_event_loop(tmp_path):
         pytest.param(
             TRAINED_ROWS_PER_STEP,
             marks=pytest.mark.xfail(
-                strict=True, reason="the refit schedule sees only the steps of a large batch"
+                raises=AssertionError,
+                strict=True,
+                reason="the refit schedule sees only the steps of a large batch",
             ),
         ),
     ],
