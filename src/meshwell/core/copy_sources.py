@@ -75,5 +75,5 @@ class ControlCounts:
         return np.asarray(is_copy)
 
     def _get_counts(self, days: IntArray, sources: IntArray | ByteArray) -> IntArray:
-        keys = (SOURCE_COUNT * days + sources).tolist()
-        return np.fromiter(map(self.counts.__getitem__, keys), np.int64, len(keys))
+        keys, indexes = np.unique(SOURCE_COUNT * days + sources, return_inverse=True)
+        return np.array([self.counts[key] for key in keys.tolist()], np.int64)[indexes]
