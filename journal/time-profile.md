@@ -128,6 +128,8 @@ The same command with `--seed 0`, one run on a third machine of that size, whose
 | Disk: writes/s; MB/s | 15,300; 82 |
 | Gain share; rows shared | 0.945; 100% |
 
+A fresh seed, 85, gave 0.928 with 3.45 ms and an acknowledgement p99 of 41 ms.
+
 The shares have not moved, and there is no tail of learners. 78% of the slowest acknowledgements fall in 30 seconds, in which ten times as many learners are blocked as otherwise.
 
 ## What stands between a round and half of release 0.5.0's
