@@ -58,7 +58,7 @@ def inject_fault(disk, fault, operation_indexes, fault_index, _):
 
 
 @pytest.mark.parametrize("fault", ["crash", "full-disk"])
-@pytest.mark.parametrize("name", ["v1", "v2", "v3", "v3-striped", "v4"])
+@pytest.mark.parametrize("name", ["v1", "v2", "v3", "v3-striped", "v4", "v5"])
 def test_interrupted_migration_gives_the_same_state(name, fault):
     directory = SAMPLE_DIRECTORY.with_name(name) / "member"
     image = {

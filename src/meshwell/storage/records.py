@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from meshwell.errors import MeshwellError
 from meshwell.storage.errors import StorageError
 
-RECORD_VERSION = 5
+RECORD_VERSION = 6
 
 Record = TypeVar("Record")
 # The bounds leave room for arithmetic, and exclude NaN and infinity.
