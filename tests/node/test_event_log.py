@@ -2,6 +2,7 @@ import json
 import linecache
 import os
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
 from meshwell.node.event_log import LINE_BURST_COUNT, EventLog
 
@@ -41,3 +42,18 @@ def test_logging_an_exception_reads_no_source_file(monkeypatch):
             EventLog("member", writer.fileno()).write_exception("failed", error)
         assert "decoder.py:" in json.loads(reader.recv(4096))["stack"][-1]
     assert not source_lines
+
+
+def test_concurrent_threads_write_whole_lines(tmp_path):
+    descriptor = os.open(tmp_path / "log", os.O_CREAT | os.O_WRONLY | os.O_APPEND)
+    log, names = EventLog("member", descriptor), [f"event_{index}" for index in range(20_000)]
+
+    def write_events(start):
+        for name in names[start::8]:
+            log.write_event("error", name)
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(write_events, range(8)))
+    os.close(descriptor)
+    lines = (tmp_path / "log").read_text().splitlines()
+    assert sorted(json.loads(line)["event"] for line in lines) == sorted(names)

@@ -7,6 +7,7 @@ import contextlib
 import datetime
 import os
 import select
+import threading
 import traceback
 from collections import Counter
 
@@ -22,7 +23,8 @@ LINE_BURST_COUNT = 20
 class EventLog:
     """Rate-limits each event name separately, and drops a line instead of blocking on a full pipe.
 
-    The next line of the same event reports the number of dropped lines as `suppressed_count`.
+    The next line of the same event reports the number of dropped lines as `suppressed_count`. Any
+    thread may write.
     """
 
     def __init__(self, member_id: str, descriptor: int = STANDARD_ERROR) -> None:
@@ -32,15 +34,17 @@ class EventLog:
         self._poller.register(descriptor, select.POLLOUT)
         self._buckets: dict[str, TokenBucket] = {}
         self._suppressed_counts: Counter[str] = Counter()
+        self._lock = threading.Lock()  # Two threads must not enter `poll` at once.
 
     def write_event(self, level: str, event: str, /, **fields: object) -> None:
-        if event not in self._buckets:
-            self._buckets[event] = TokenBucket(LINES_PER_S, LINE_BURST_COUNT)
-        if not self._buckets[event].take_token() or not self._poller.poll(0):
-            self._suppressed_counts[event] += 1
-            return
-        if event in self._suppressed_counts:
-            fields["suppressed_count"] = self._suppressed_counts.pop(event)
+        with self._lock:
+            if event not in self._buckets:
+                self._buckets[event] = TokenBucket(LINES_PER_S, LINE_BURST_COUNT)
+            if not self._buckets[event].take_token() or not self._poller.poll(0):
+                self._suppressed_counts[event] += 1
+                return
+            if event in self._suppressed_counts:
+                fields["suppressed_count"] = self._suppressed_counts.pop(event)
         time = datetime.datetime.now(datetime.UTC)
         line = {"time": time, "level": level, "member": self._member_id, "event": event, **fields}
         # A full log disk or a closed pipe must not stop the learner.
