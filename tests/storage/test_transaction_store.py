@@ -211,3 +211,41 @@ def test_merge_that_does_not_fit_blocks_no_smaller_merge(rig, monkeypatch):
             rig.run_tasks()
     assert len(rig.write_checkpoint().segments) < 12
     assert rig.find_rows(list(rig.expected)) == rig.expected
+
+
+@pytest.mark.parametrize("max_row_count", [120, 250, 390])
+def test_merge_that_does_not_fit_is_replaced_by_smaller_ones_and_blocks_no_repair(
+    rig, monkeypatch, max_row_count
+):
+    def write_small_segment(directory, segment, parts):
+        if sum(map(len, parts := list(parts))) > max_row_count:
+            raise StorageError("full disk")
+        yield from write_rows(directory, segment, parts)
+
+    def run_tasks():
+        for _ in range(5):
+            with suppress(StorageError):
+                rig.run_tasks()
+
+    def add_segments(indexes):
+        for index in indexes:
+            rig.add_rows(range(1 + 10 * index, 11 + 10 * index))
+            rig.write_checkpoint()
+            run_tasks()
+
+    write_rows = transaction_store.write_rows
+    monkeypatch.setattr(transaction_store, "write_rows", write_small_segment)
+    monkeypatch.setattr(transaction_store, "MAX_CHECKPOINT_ROW_COUNT", 1)
+    for start in range(0, 200, 20):
+        add_segments(range(start, start + 20))
+        assert len(rig.write_checkpoint().segments) < transaction_store.FAN_IN
+    damaged = rig.write_checkpoint().segments[-1]
+    rig.directory.get_path(damaged.list_shapes()[0].segment_id).unlink()
+    rig.start_store(rig.write_checkpoint())
+    assert rig.find_rows(list(rig.expected)) == rig.expected
+    run_tasks()
+    assert damaged not in rig.write_checkpoint().segments
+    max_row_count = 10**6
+    add_segments(range(200, 200 + transaction_store.FAN_IN))
+    assert max(segment.row_count for segment in rig.write_checkpoint().segments) > 1_000
+    assert rig.find_rows(list(rig.expected)) == rig.expected

@@ -5,9 +5,10 @@ written to a segment. Segments of one day are merged. Of several rows with one i
 the last among those with the largest day, whichever segments have them.
 """
 
+import math
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from itertools import count, groupby, islice
+from itertools import accumulate, count, groupby, islice
 from weakref import WeakSet
 
 import msgspec
@@ -36,7 +37,7 @@ MAX_CHECKPOINT_ROW_COUNT = 2_048  # More are flushed, so that only one checkpoin
 MAX_MEMORY_ROW_COUNT = 20 * FLUSH_ROW_COUNT  # reached if segment writes hang or fail
 FAN_IN, FINAL_TIER = 48, 2
 STEPS_PER_TASK = 32  # of a merge, which can take minutes and must not delay a lookup
-MERGE_RETRY_FLUSH_COUNT = 16  # after a failed merge
+MERGE_RETRY_FLUSH_COUNT = 16  # until a merge as large as a failed one is tried again
 
 
 class TransactionStoreState(msgspec.Struct, frozen=True, array_like=True):
@@ -81,6 +82,17 @@ def _count_rows(segments: list[TransactionSegment]) -> int:
     return sum(segment.row_count for segment in segments)
 
 
+def _find_longest_run(
+    segments: list[TransactionSegment], max_row_count: float
+) -> list[TransactionSegment]:
+    """Return the most adjacent `segments` that have at most `max_row_count` rows together."""
+    runs = []
+    for start in range(len(segments)):
+        totals = accumulate(segment.row_count for segment in segments[start:])
+        runs.append(segments[start : start + sum(total <= max_row_count for total in totals)])
+    return max(runs, key=len)
+
+
 class TransactionStore:
     def __init__(
         self,
@@ -97,7 +109,8 @@ class TransactionStore:
         self._obsolete_segment_ids: list[int] = []
         self._searches: WeakSet[Search] = WeakSet()  # complete ones, which a flush updates
         self._merge_task: SegmentTask | None = None
-        self._is_merging, self._flushes_until_merge = False, 0
+        self._merge_row_count = 0  # of the merge in progress
+        self._max_merge_row_count, self._flushes_until_retry = math.inf, 0
         # The first day and the number of damaged files at which these segments needed no task.
         self._idle_state: tuple[int, int] | None = None
 
@@ -176,25 +189,26 @@ class TransactionStore:
         if (task := self._merge_task) is not None:
             self._merge_task = None
             return task
-        if self._is_merging:  # The merge failed, perhaps for lack of space.
-            self._is_merging, self._flushes_until_merge = False, MERGE_RETRY_FLUSH_COUNT
+        if self._merge_row_count:  # The merge failed, perhaps for lack of space.
+            self._max_merge_row_count, self._merge_row_count = self._merge_row_count // 2, 0
+            self._flushes_until_retry = MERGE_RETRY_FLUSH_COUNT
         if (state := (first_day, self._directory.count_faulty_files())) == self._idle_state:
             return None
         if expired := [item for item in self._segments if item.last_day < first_day]:
             self._replace_segments(expired, [])
             shapes = (shape for segment in expired for shape in segment.list_shapes())
             self._directory.redundant_segment_ids.update(shape.segment_id for shape in shapes)
-        if self._flushes_until_merge > 0 or not (sources := self._select_merge_sources()):
+        sources, tier = self._select_merge()
+        if not sources:
             self._idle_state = state
             return None
-        tier = max(item.tier for item in sources) + (len(sources) > 1)
         merged = self._create_segment(
             self._create_segment_id(), sources[0].last_day, tier, _count_rows(sources)
         )
         merged.first_day = min(item.first_day for item in sources)
         readers = [read_rows(self._directory, item, self.dtype) for item in sources]
         steps = write_rows(self._directory, merged, merge_rows(readers, self.dtype))
-        self._is_merging = True
+        self._merge_row_count = _count_rows(sources)
         return partial(self._run_merge_steps, steps, sources, merged)
 
     def erase_rows(
@@ -255,14 +269,24 @@ class TransactionStore:
             self._segments.append(segment)
             del self._new_rows[: len(data)]
             self._flush_row_count, self._idle_state = FLUSH_ROW_COUNT, None
-            self._flushes_until_merge -= 1
+            self._flushes_until_retry -= 1
+            if self._flushes_until_retry == 0:
+                self._max_merge_row_count = math.inf
 
         return add_segment
 
-    def _select_merge_sources(self) -> list[TransactionSegment]:
-        """The smallest merge is first, so one that does not fit on the disk blocks no other."""
-        faulty_segments = list(islice(filter(self._is_faulty, self._segments), 1))
-        return min(self._list_merges(), key=_count_rows, default=faulty_segments)
+    def _select_merge(self) -> tuple[list[TransactionSegment], int]:
+        """Return the sources and the result's tier. A repair is first, then the smallest merge.
+
+        A merge that exceeds the row limit is reduced to a part, whose result keeps its tier.
+        """
+        for segment in filter(self._is_faulty, self._segments):
+            if segment.row_count <= self._max_merge_row_count:
+                return [segment], segment.tier
+        for group in sorted(self._list_merges(), key=_count_rows):
+            if len(sources := _find_longest_run(group, self._max_merge_row_count)) > 1:
+                return sources, max(item.tier for item in sources) + (sources == group)
+        return [], 0
 
     def _list_merges(self) -> Iterator[list[TransactionSegment]]:
         """Only adjacent segments merge, which keeps the order of the rows with one id.
@@ -297,7 +321,7 @@ class TransactionStore:
         def apply_result() -> None:
             if is_complete:
                 self._replace_segments(sources, [merged])
-                self._is_merging = False
+                self._merge_row_count = 0
             else:
                 self._merge_task = partial(self._run_merge_steps, steps, sources, merged)
 
