@@ -53,7 +53,7 @@ class ConnectionHooks(Struct):
     observe_request: Callable[[str, int, float], None]  # Route name, status, duration_s.
     add_connection: Callable[["HttpConnection"], None]
     remove_connection: Callable[["HttpConnection"], None]
-    body_budgets: defaultdict[str | None, BodyBudget]  # By scope.
+    body_budgets: defaultdict[object, BodyBudget]  # By `Route.schedule_request`, so by queue.
     pause_upload: Callable[["HttpConnection", float], None]  # With the request's start time.
 
 
@@ -72,6 +72,7 @@ class HttpConnection(asyncio.Protocol):
         self._is_writing_paused = False
         self._is_closed = False
         self.is_authenticated = False
+        self.is_half_closed = False  # A client that has timed out looks the same.
         self._read_deadline_s = monotonic() + HEAD_TIMEOUT_S
         self._write_deadline_s = 0.0
 
@@ -102,6 +103,7 @@ class HttpConnection(asyncio.Protocol):
 
     def eof_received(self) -> bool:
         """Keep a half-closed connection until its complete requests are answered."""
+        self.is_half_closed = True
         last = self._queue[-1] if self._queue else self._active
         if last is not None:
             last.keeps_alive = False
@@ -163,12 +165,12 @@ class HttpConnection(asyncio.Protocol):
         self._missing_bytes = body_bytes = body_bytes + head.body_bytes
         request, refusal, budget = None, head.refusal, None
         if (target := head.target) is not None:
-            request, scope = Request(target, sequence), target.route.scope
-            self.is_authenticated |= scope is not None
+            request = Request(target, sequence)
+            self.is_authenticated |= target.route.scope is not None
             if body_bytes > MAX_BODY_BYTES:
                 refusal = create_body_size_error().response
             elif target.route.method in (b"PUT", b"POST"):
-                budget = self._hooks.body_budgets[scope]
+                budget = self._hooks.body_budgets[target.route.schedule_request]
             elif body_bytes:
                 refusal = UNEXPECTED_BODY_RESPONSE
         self._incoming = exchange = Exchange(

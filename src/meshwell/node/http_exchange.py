@@ -21,7 +21,7 @@ STALL_TIMEOUT_S = 0.5
 
 
 class BodyBudget(Struct, eq=False):
-    """Bounds the bodies of one scope, over all connections. Only bytes that have arrived count."""
+    """Bounds the bodies of one queue, over all connections. Only bytes that have arrived count."""
 
     free_bytes: int = BUFFERED_BYTES_PER_SCOPE
     uploads: set["Exchange"] = field(default_factory=set)  # those with an incomplete body

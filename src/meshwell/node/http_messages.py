@@ -69,6 +69,8 @@ class Route(msgspec.Struct):
     handle_request: Handler
     schedule_request: Callable[["Request", Responder], None]  # Runs `handle_request` in its turn.
     query_names: tuple[str, ...] = ()
+    # Returns the route that replaces this one for a query, if any.
+    select_variant: Callable[[dict[str, str]], "Route | None"] = lambda query: None
 
 
 class Target(msgspec.Struct, frozen=True, eq=False):

@@ -98,9 +98,9 @@ class HttpServer:
         if len(self._connections) >= MAX_CONNECTION_COUNT:
             evicted = min(
                 self._connections,
-                key=lambda other: (other.is_busy, other.is_authenticated, other.deadline_s),
+                key=lambda x: (not x.is_half_closed, x.is_busy, x.is_authenticated, x.deadline_s),
             )
-            if evicted.is_busy:
+            if evicted.is_busy and not evicted.is_half_closed:
                 connection.abort()
                 return
             self._connections.remove(evicted)

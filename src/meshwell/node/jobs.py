@@ -8,8 +8,8 @@ from functools import partial
 from meshwell.node.http_messages import Job, Request, Responder, Response, create_error_response
 
 MAX_JOB_COUNT = 64
-# With those that wait for the disk. Each holds a connection, and the other scopes need the rest.
-MAX_UNANSWERED_COUNT = 384
+# With those that wait for the disk. Each holds a connection, and scores need the rest.
+MAX_UNANSWERED_COUNT, MAX_UNANSWERED_MODEL_COUNT = 384, 32
 MAX_STARTED_JOB_COUNT = 4  # Between its steps, a job can hold hundreds of times its body's size.
 
 
@@ -26,9 +26,12 @@ class JobQueue:
     """
 
     def __init__(
-        self, run_due_round: Callable[[], None], convert_error: Callable[[Exception], Response]
+        self,
+        run_due_round: Callable[[], None],
+        convert_error: Callable[[Exception], Response],
+        max_unanswered_count: int = MAX_UNANSWERED_COUNT,
     ) -> None:
-        self._run_due_round = run_due_round
+        self._run_due_round, self._max_unanswered_count = run_due_round, max_unanswered_count
         self._convert_error = convert_error
         self._jobs: deque[tuple[Request, Responder, Job | None]] = deque()
         self._postponed: deque[tuple[Request, Responder]] = deque()
@@ -37,8 +40,8 @@ class JobQueue:
     def schedule_request(self, request: Request, respond: Responder) -> None:
         respond = partial(self._send_response, respond)
         self._unanswered_count += 1
-        if self._unanswered_count > MAX_UNANSWERED_COUNT:
-            message = f"{MAX_UNANSWERED_COUNT} requests are already waiting for the disk"
+        if self._unanswered_count > self._max_unanswered_count:
+            message = f"{self._max_unanswered_count} requests are already waiting for the disk"
             respond(create_error_response(429, "overloaded", message))
         elif not self._jobs:
             self._run_step(request, respond, None)

@@ -108,7 +108,7 @@ class ModelHistory:
         try:
             if self._database is None:
                 self._path.touch(0o600)  # The local model is as private as the rows.
-                self._database = sqlite3.connect(self._path)
+                self._database = sqlite3.connect(self._path, timeout=0)  # The caller retries.
                 if self._database.execute("PRAGMA user_version").fetchone()[0] > FORMAT_VERSION:
                     raise sqlite3.DatabaseError("it is from a later release")
                 self._database.executescript(_SCHEMA)

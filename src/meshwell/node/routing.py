@@ -86,12 +86,9 @@ class Router:
                 raise HttpError(415, "unsupported_media_type", "Content-Encoding is not supported")
             if "%" in path:
                 parameters = [unquote(parameter, errors="strict") for parameter in parameters]
-            return Target(
-                route,
-                parameters,
-                _parse_query(query, route.query_names) if query else {},
-                headers.get(b"content-type", b"").decode(),
-            )
+            values = _parse_query(query, route.query_names) if query else {}
+            content_type = headers.get(b"content-type", b"").decode()
+            return Target(route.select_variant(values) or route, parameters, values, content_type)
         except UnicodeError:
             message = "the URL and Content-Type must be UTF-8"
             raise HttpError(400, "invalid_request", message) from None

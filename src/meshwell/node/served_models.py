@@ -5,6 +5,7 @@ most, the history gets only the parameters that scores have read. See journal/mo
 """
 
 import asyncio
+import contextlib
 import math
 import time
 from collections.abc import Callable
@@ -30,6 +31,7 @@ T = TypeVar("T")
 
 HISTORY_FILE_NAME = "models.sqlite"
 WRITE_DELAY_S = 1.0
+KEEP_TIMEOUT_S = 2.0  # A replica waits for 5 s.
 MAX_UNWRITTEN_BYTES, RECORD_OVERHEAD_BYTES = 16 << 20, 256
 # Local models that score are stored whole at this mean interval, and this many in a burst.
 COMPLETE_INTERVAL_S, COMPLETE_BURST_COUNT = 600, 16
@@ -63,7 +65,8 @@ class ServedModels:
         self._kept: dict[str, ServedModel] = {}
         self._complete_budget = TokenBucket(1 / COMPLETE_INTERVAL_S, COMPLETE_BURST_COUNT)
         self._unwritten: list[ModelRecord] = []
-        self._unwritten_bytes, self._write_lock = 0, asyncio.Lock()
+        self._unwritten_bytes = 0
+        self._write: asyncio.Task[None] | None = None
         self._delayed_write: asyncio.Task[None] | None = None
         self.error: str | None = None  # why the history lacks recent models
         self._pinned: ServedModel | None = None
@@ -120,15 +123,16 @@ class ServedModels:
     async def keep_model(self, model: ServedModel, max_age_s: float) -> tuple[ServedModel, float]:
         """Store the current `model` whole, unless a predecessor from within `max_age_s` is stored.
 
-        Return that one of the two, and its age. Replicas must follow even if the disk fails, so a
-        failure only sets `error`.
+        Return that one of the two, and its age. Replicas must follow even if the disk fails or
+        stalls, so a failure only sets `error`, and a write may end after this call.
         """
         model.live_time_s, kept = time.monotonic(), self._kept.get(model.name, model)
         if model is not self._pinned:
             model = kept if model.live_time_s - kept.live_time_s < max_age_s else model
             self._kept[model.name] = model
         self.record_use(model, None)
-        await self._write_records()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._write_records(), KEEP_TIMEOUT_S)
         return model, time.monotonic() - model.live_time_s
 
     async def load_model(self, model_id: str, indexes: IndexArray | None) -> ServedModel:
@@ -184,17 +188,28 @@ class ServedModels:
         self._delayed_write = None
 
     async def _write_records(self) -> None:
+        """Concurrent callers share one write, which their cancellation does not interrupt."""
+        for _ in range(2):  # A write in progress may lack the newest records.
+            is_new = self._write is None and bool(self._unwritten)
+            if is_new:
+                self._write = asyncio.create_task(self._run_write())
+            if self._write is not None:
+                await asyncio.wait([self._write])
+            if is_new:
+                return
+
+    async def _run_write(self) -> None:
         """After a failure, the records stay for the next attempt."""
-        async with self._write_lock:
-            if records := self._unwritten.copy():
-                byte_count = self._unwritten_bytes
-                try:
-                    await self._run_task(self._history.add_records, records)
-                except StorageError as error:
-                    self.error = str(error)
-                    return
-                del self._unwritten[: len(records)]
-                self._unwritten_bytes, self.error = self._unwritten_bytes - byte_count, None
+        records, byte_count = self._unwritten.copy(), self._unwritten_bytes
+        try:
+            await self._run_task(self._history.add_records, records)
+        except StorageError as error:
+            self.error = str(error)
+        else:
+            del self._unwritten[: len(records)]
+            self._unwritten_bytes, self.error = self._unwritten_bytes - byte_count, None
+        finally:
+            self._write = None
 
     async def _run_task(self, task: Callable[..., T], *arguments: object) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, task, *arguments)
