@@ -6,6 +6,8 @@ then replace a file that is only unreadable.
 
 import os
 import stat
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 
@@ -22,6 +24,20 @@ def is_regular_file(path: Path) -> bool:
 def is_directory(path: Path) -> bool:
     status = _read_status(path, follow_symlinks=True)
     return status is not None and stat.S_ISDIR(status.st_mode)
+
+
+@contextmanager
+def reserve_path(path: Path) -> Iterator[None]:
+    """Create an empty file for the block to replace, or raise FileExistsError.
+
+    A rename after `is_present` would replace a file that another process created in between.
+    """
+    path.touch(0o600, exist_ok=False)
+    try:
+        yield
+    except BaseException:
+        path.unlink()
+        raise
 
 
 def _read_status(path: Path, follow_symlinks: bool) -> os.stat_result | None:

@@ -1,13 +1,15 @@
 """Tokens that are in files or the environment, and not in the member file."""
 
 import contextlib
+import itertools
 
+import msgspec
 import pytest
 
 from meshwell.client import ApiError, Client
 from meshwell.config import ConfigError, load_member_config
 from meshwell.config.member_edits import update_member_file
-from meshwell.config.tokens import TokenSettings
+from meshwell.config.tokens import Tokens, TokenSettings
 from tests.cli.members import MemberGroup, wait_until
 
 INGEST_TOKEN, SCORE_TOKEN, MONITOR_TOKEN, NEW_TOKEN = (letter * 20 for letter in "ismn")
@@ -63,3 +65,20 @@ def test_invalid_token_in_a_variable_is_refused_and_not_quoted(monkeypatch, valu
 def test_invalid_reference_is_refused(setting):
     with pytest.raises(ConfigError, match='"file:" and an absolute path'):
         TokenSettings(INGEST_TOKEN, SCORE_TOKEN, setting)
+
+
+def test_failure_of_one_scope_keeps_no_replaced_token_of_another_valid(tmp_path):
+    previous = INGEST_TOKEN, SCORE_TOKEN, MONITOR_TOKEN
+    paths = [tmp_path / name for name in "abc"]
+    settings = TokenSettings(*(f"file:{path}" for path in paths))
+    for contents in itertools.product([None, "short", *previous, NEW_TOKEN, "x" * 20], repeat=3):
+        for path, content in zip(paths, contents, strict=True):
+            path.unlink(missing_ok=True)
+            if content:
+                path.write_text(content)
+        tokens, errors = settings.reload_tokens(Tokens(*previous))
+        tokens = msgspec.structs.astuple(tokens)
+        assert bool(errors) == (tokens != contents)
+        for token, old, content in zip(tokens, previous, contents, strict=True):
+            is_valid = content not in (None, "short") and contents.count(content) == 1
+            assert token == (content if is_valid and content not in set(tokens) - {token} else old)

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -121,3 +122,29 @@ def test_members_start_restart_and_report_their_state(run_host, tmp_path):
         assert [key for key, status in get_statuses(1).items() if not status["is_ready"]] == [
             "alder"
         ]
+
+
+def test_each_imports_no_module_of_the_working_directory(run_host, tmp_path):
+    create_members(run_host, tmp_path, TABLE)
+    for name in ("meshwell", "click", "json"):
+        (tmp_path / f"{name}.py").write_text("raise SystemExit('imported')")
+    result = run_host("each", "--", "--version", command=[Path(sys.executable).with_name("meshwell")])
+    assert "alder: meshwell, version" in result.stdout
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")
+@pytest.mark.parametrize("arguments", [["status"], ["restart", "--timeout", 1]])
+def test_root_reads_no_token_that_the_owner_cannot(run_host, tmp_path, monkeypatch, arguments):
+    (tmp_path / "systemctl").write_text("#!/bin/sh\n")
+    with tempfile.TemporaryDirectory() as name:  # Only its owner can enter `tmp_path`.
+        (root := Path(name)).chmod(0o755)
+        monkeypatch.setenv("MESHWELL_HOST_ROOT", str(root / "members"))
+        create_members(run_host, tmp_path, "member_id,declared_rate\nalder,1")
+        (secret_path := root / "secret").write_text("s" * 32)
+        secret_path.chmod(0o640)
+        tokens = {"ingest": "i" * 32, "score": "c" * 32, "monitor": f"file:{secret_path}"}
+        update_member_file(path := root / "members/alder/member.toml", {"tokens": tokens})
+        for owned_path in (root / "members", path.parent, path):
+            os.chown(owned_path, 2_000, 2_000)
+        result = run_host(*arguments, expected_status=1)
+        assert f"{secret_path}: Permission denied" in result.stdout + result.stderr

@@ -10,7 +10,7 @@ import pytest
 from examples.onnx_inputs import create_inputs
 from meshwell.client import Client, Snapshot
 from meshwell.client.onnx_export import save_onnx_model
-from meshwell.client.scorer import OlderSnapshotError
+from meshwell.client.scorer import OlderSnapshotError, save_snapshot
 from meshwell.config import ConfigError, load_member_config
 from meshwell.features import (
     BENCHMARK_FEATURES,
@@ -107,6 +107,17 @@ def test_file_is_replaced_neither_by_an_older_round_nor_by_a_local_model(tmp_pat
         save_onnx_model(create_snapshot(spec, 4), spec, path, False)
     with pytest.raises(ConfigError, match="holds the shared snapshot"):
         save_onnx_model(create_snapshot(spec, 6), spec, path, True)
+
+
+@pytest.mark.parametrize("save_first", [save_onnx_model, save_snapshot])
+@pytest.mark.parametrize("save_second", [save_onnx_model, save_snapshot])
+def test_local_model_replaces_no_snapshot_of_any_format(tmp_path, save_first, save_second):
+    spec, path = BENCHMARK_FEATURES, tmp_path / "model"
+    save_first(create_snapshot(spec), spec, path, False)
+    content = path.read_bytes()
+    with pytest.raises(ConfigError, match="holds the shared snapshot"):
+        save_second(create_snapshot(spec, 6), spec, path, True)
+    assert path.read_bytes() == content
 
 
 def test_exported_local_model_scores_as_the_learner(tmp_path):

@@ -94,11 +94,12 @@ def guard_replacement(
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeError):  # No model.
             stack.enter_context(lock_file(path))
-            header = msgspec.convert(decode_file(read_file(path)), _SnapshotHeader, strict=False)
-            if is_local and header.format == SNAPSHOT_FORMAT:
+            content = read_file(path)
+            if is_local and SNAPSHOT_FORMAT.encode() in content:  # as JSON or as ONNX
                 raise ConfigError(
                     f"{path} holds the shared snapshot; use another file for the local model"
                 )
+            header = msgspec.convert(decode_file(content), _SnapshotHeader, strict=False)
             _check_round(path, snapshot.round, header.round)
         yield
 
@@ -113,7 +114,6 @@ def _check_round(path: Path, new_round: int, current_round: int) -> None:
 
 class _SnapshotHeader(msgspec.Struct):
     round: int
-    format: str = ""
 
 
 class ExportedModel(ScoringModel):

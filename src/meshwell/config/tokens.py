@@ -52,6 +52,22 @@ class TokenSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         with prefix_errors("[tokens]"):
             return Tokens(*map(read_token, msgspec.structs.astuple(self)))
 
+    def reload_tokens(self, previous: Tokens) -> tuple[Tokens, list[str]]:
+        """Return the tokens and the errors. Only a scope with an error keeps its previous token."""
+        old, new, errors = msgspec.structs.asdict(previous), {}, []
+        for scope, setting in msgspec.structs.asdict(self).items():
+            try:
+                _check_tokens({scope: (token := read_token(setting))})
+                new[scope] = token
+            except ConfigError as error:
+                errors.append(f"[tokens]: {error}")
+        for _ in old:  # A token that is kept can equal a further new one.
+            tokens = list((old | new).values())
+            for scope in [x for x in new if new[x] != old[x] and tokens.count(new[x]) > 1]:
+                errors.append(f"[tokens]: {scope}: must differ from the other tokens")
+                del new[scope]
+        return Tokens(**old | new), errors
+
 
 def read_token(setting: str) -> str:
     if (reference := REFERENCE_PATTERN.fullmatch(setting)) is None:

@@ -1,9 +1,13 @@
 """Many members on one host. Each has a directory under one root, and its own service."""
 
+import codecs
 import csv
+import os
+import pwd
 import subprocess
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -119,13 +123,46 @@ def is_service_active(member_id: str) -> bool:
     return subprocess.run(arguments).returncode == 0
 
 
-def get_member_status(config_path: Path) -> dict[str, Any]:
+def create_member_client(config_path: Path) -> Client | Exception:
+    """Return the client or the error. No other thread may run: this can change the process's user.
+
+    A member file names files, whose content the client sends to an address in that same file.
+    """
+    try:
+        with _switch_to_owner(config_path):
+            return Client.from_config(load_member_config(config_path), REQUEST_TIMEOUT_S)
+    except (ConfigError, ClientError, OSError) as error:
+        return error
+
+
+@contextmanager
+def _switch_to_owner(path: Path) -> Iterator[None]:
+    """As root, read only what the user can who owns `path` or its directory."""
+    owners = [status for status in (path.parent.stat(), path.stat()) if status.st_uid]
+    with ExitStack() as stack:
+        if owners and os.geteuid() == 0:
+            user_id, group_ids = owners[0].st_uid, [owners[0].st_gid]
+            with suppress(KeyError):  # A container's user may have no account.
+                account = pwd.getpwuid(user_id)
+                group_ids = os.getgrouplist(account.pw_name, account.pw_gid)
+            codecs.lookup("utf-8-sig")  # That user may be unable to import this codec.
+            stack.callback(os.setgroups, os.getgroups())
+            stack.callback(os.setegid, os.getegid())
+            stack.callback(os.seteuid, 0)
+            os.setgroups(group_ids)
+            os.setegid(group_ids[0])
+            os.seteuid(user_id)
+        yield
+
+
+def get_member_status(client: Client | Exception) -> dict[str, Any]:
     """Return the learner's status with `is_ready`, or the state `down` and a warning."""
     try:
-        config = load_member_config(config_path)
-        with Client.from_config(config, REQUEST_TIMEOUT_S) as client:
-            return client.get_status() | {"is_ready": client.is_ready(), "api_url": config.api_url}
-    except (ConfigError, ClientError) as error:
+        if isinstance(client, Exception):
+            raise client
+        with client:
+            return client.get_status() | {"is_ready": client.is_ready(), "api_url": client.api_url}
+    except (ConfigError, ClientError, OSError) as error:
         warning = {"subject": "learner", "message": str(error)}
         return {"state": "down", "is_ready": False, "warnings": [warning]}
 
@@ -135,10 +172,11 @@ def restart_member(config_path: Path, timeout_s: float) -> None:
     member_id = config_path.parent.name
     control_services(["restart"], [member_id])
     deadline_s = time.monotonic() + timeout_s
-    while not (status := get_member_status(config_path))["is_ready"]:
+    while not (status := get_member_status(create_member_client(config_path)))["is_ready"]:
         if time.monotonic() > deadline_s:
             raise MeshwellError(
                 f"{member_id} is {status['state']}, not ready, {timeout_s:g} s after its restart, "
                 f"so no later member was restarted; see `journalctl --unit meshwell@{member_id}`"
+                + "".join(f"\n  {warning['message']}" for warning in status["warnings"])
             )
         time.sleep(POLL_INTERVAL_S)

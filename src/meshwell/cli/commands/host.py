@@ -13,6 +13,8 @@ from meshwell.cli.options import DIRECTORY_PATH, INPUT_PATH, FiniteRange, json_o
 from meshwell.errors import MeshwellError
 from meshwell.operations import hosting
 
+# Without -P, Python would import modules from the working directory.
+MESHWELL_COMMAND = sys.executable, "-P", "-m", "meshwell"
 STATUS_THREAD_COUNT = 32
 
 root_option = click.option(
@@ -85,7 +87,7 @@ def run_for_each(
         # An empty MESHWELL_API_URL keeps all members' commands from reaching one learner.
         variables = {"MESHWELL_CONFIG": str(paths[member_id]), "MESHWELL_API_URL": ""}
         return subprocess.run(
-            [sys.executable, "-m", "meshwell", *(x.replace("{id}", member_id) for x in arguments)],
+            [*MESHWELL_COMMAND, *(x.replace("{id}", member_id) for x in arguments)],
             env=os.environ | variables,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
@@ -145,8 +147,9 @@ def restart_members(root: Path, member_ids: tuple[str, ...], timeout_s: float) -
 def print_status(root: Path, member_ids: tuple[str, ...], is_json: bool) -> None:
     """Print each member's state and warnings. Exits with status 1 if one cannot score."""
     paths = hosting.list_config_paths(root, member_ids)
+    clients = [hosting.create_member_client(path) for path in paths.values()]
     with ThreadPoolExecutor(STATUS_THREAD_COUNT) as pool:
-        results = pool.map(hosting.get_member_status, paths.values())
+        results = pool.map(hosting.get_member_status, clients)
         statuses = dict(zip(paths, results, strict=True))
     if is_json:
         click.echo(msgspec.json.encode(statuses))
