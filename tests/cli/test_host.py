@@ -128,7 +128,9 @@ def test_each_imports_no_module_of_the_working_directory(run_host, tmp_path):
     create_members(run_host, tmp_path, TABLE)
     for name in ("meshwell", "click", "json"):
         (tmp_path / f"{name}.py").write_text("raise SystemExit('imported')")
-    result = run_host("each", "--", "--version", command=[Path(sys.executable).with_name("meshwell")])
+    result = run_host(
+        "each", "--", "--version", command=[Path(sys.executable).with_name("meshwell")]
+    )
     assert "alder: meshwell, version" in result.stdout
 
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import functools
+from collections import deque
 from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, cast
 
 import httpx
@@ -14,6 +16,8 @@ from meshwell.client.producer import ProducerCalls
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+MAX_START_STEP_COUNT = 32  # of the event loop. Each `wait_for` or task delays a start by one.
 
 
 class _LoopLocal(Generic[T]):
@@ -35,10 +39,8 @@ def _create_method(
     create_call: Callable[Concatenate[Any, P], Call[T]],
 ) -> Callable[Concatenate[Any, P], Coroutine[Any, Any, T]]:
     @functools.wraps(create_call)
-    async def run_method(
-        self: "AsyncClient | AsyncProducer", /, *args: P.args, **kwargs: P.kwargs
-    ) -> T:
-        return await self._execute_call(create_call(self, *args, **kwargs))
+    async def run_method(self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await _run_call(create_call(self, *args, **kwargs), self._pools.get_value())
 
     return run_method
 
@@ -83,9 +85,6 @@ class AsyncClient(Endpoints):
     get_metrics = _create_method(Endpoints._get_metrics)
     is_ready = _create_method(Endpoints._is_ready)
 
-    async def _execute_call(self, call: Call[T]) -> T:
-        return await _run_call(call, self._pools.get_value())
-
     @functools.cached_property
     def _pools(self) -> _LoopLocal[AsyncConnectionPool]:
         return _LoopLocal(functools.partial(AsyncConnectionPool, self._tls_context))
@@ -107,27 +106,69 @@ class AsyncClient(Endpoints):
         await self.close()
 
 
-class AsyncProducer(ProducerCalls):
-    """Sends numbered batches. Concurrent calls run one at a time, in order."""
+@dataclass(eq=False)
+class _Turn:
+    """The position of a producer's call among the others."""
 
-    resume = _create_method(ProducerCalls._resume)
-    send = _create_method(ProducerCalls._send)
-    send_records = _create_method(ProducerCalls._send_records)
-    send_backlog = _create_method(ProducerCalls._send_backlog)
-    remove_fence = _create_method(ProducerCalls._remove_fence)
+    record_unsent: Callable[[], None]
+    waiting_loop: asyncio.AbstractEventLoop | None = None  # while its coroutine waits
+    is_queued: bool = True
+
+
+def _create_producer_method(
+    create_call: Callable[Concatenate[Any, P], Call[T]],
+    record_unsent: Callable[..., None] = lambda *_, **__: None,
+) -> Callable[Concatenate[Any, P], Coroutine[Any, Any, T]]:
+    """The method is not `async`: a coroutine that is cancelled before its start runs no code."""
+
+    @functools.wraps(create_call)
+    def queue_call(
+        self: "AsyncProducer", /, *args: P.args, **kwargs: P.kwargs
+    ) -> Coroutine[Any, Any, T]:
+        call = create_call(self, *args, **kwargs)
+        self._turns.append(turn := _Turn(functools.partial(record_unsent, self, *args, **kwargs)))
+        return self._execute_call(call, turn)
+
+    return queue_call
+
+
+class AsyncProducer(ProducerCalls):
+    """Sends numbered batches. Concurrent calls run one at a time, in the order of the calls."""
+
+    resume = _create_producer_method(ProducerCalls._resume)
+    send = _create_producer_method(ProducerCalls._send, ProducerCalls._record_unsent_batch)
+    send_records = _create_producer_method(
+        ProducerCalls._send_records, ProducerCalls._record_unsent_records
+    )
+    send_backlog = _create_producer_method(
+        ProducerCalls._send_backlog, ProducerCalls._record_unsent_backlog
+    )
+    remove_fence = _create_producer_method(ProducerCalls._remove_fence)
 
     def __init__(self, client: AsyncClient, producer_id: str, retry_timeout_s: float) -> None:
         super().__init__(client, producer_id, retry_timeout_s)
         self._pools, self._locks = client._pools, _LoopLocal(asyncio.Lock)
+        self._turns: deque[_Turn] = deque()
 
     def _get_caller(self) -> object:
         return asyncio.current_task()
 
-    async def _execute_call(self, call: Call[T]) -> T:
-        lock = self._locks.get_value()
-        with self._record_failure(None):  # The cancelled call may have had rows.
-            await lock.acquire()
+    async def _execute_call(self, call: Call[T], turn: _Turn) -> T:
+        """An earlier call that is not waiting after MAX_START_STEP_COUNT steps counts as failed."""
+        turns, step_count = self._turns, 0
+        turn.waiting_loop = loop = asyncio.get_running_loop()
+        if not turn.is_queued:
+            turns.append(turn)
         try:
-            return await _run_call(call, self._pools.get_value())
+            while True:
+                async with self._locks.get_value():
+                    while step_count >= MAX_START_STEP_COUNT and turns[0].waiting_loop is not loop:
+                        turns[0].record_unsent()
+                        turns.popleft().is_queued = False
+                    if turns[0] is turn:
+                        turns.popleft()
+                        return await _run_call(call, self._pools.get_value())
+                step_count += 1
+                await asyncio.sleep(0)
         finally:
-            lock.release()
+            turn.waiting_loop = None

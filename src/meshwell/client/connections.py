@@ -9,15 +9,36 @@ the idle ones: a firewall that has dropped one connection's state has usually dr
 import asyncio
 import contextlib
 import os
+import socket
 import ssl
 import threading
 import time
+from collections.abc import AsyncIterator, Iterator
 
 import httpx
 
 CONNECTION_POOL_SIZE = 8
 # The learner closes an idle connection after 120 s.
 CONNECTION_LIMITS = httpx.Limits(keepalive_expiry=100.0)
+UPLOAD_CHUNK_BYTES = 1 << 16
+TCP_NOTSENT_LOWAT = 25  # Python builds for an old glibc lack this constant.
+# The timeout of a response starts when the kernel has the last byte, so it must keep few unsent.
+SOCKET_OPTIONS = [(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UPLOAD_CHUNK_BYTES)]
+
+
+class ChunkedStream(httpx.SyncByteStream, httpx.AsyncByteStream):
+    """A request's body. The write timeout applies to each chunk, so a slow upload continues."""
+
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+
+    def __iter__(self) -> Iterator[bytes]:
+        for start in range(0, len(self._data), UPLOAD_CHUNK_BYTES):
+            yield self._data[start : start + UPLOAD_CHUNK_BYTES]
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        for chunk in self:
+            yield chunk
 
 
 def _reduce_timeouts(request: httpx.Request, start_s: float) -> None:
@@ -55,7 +76,9 @@ class ConnectionPool:
         try:
             transport = self._idle_transports.pop()
         except IndexError:
-            transport = httpx.HTTPTransport(self._tls_context, limits=CONNECTION_LIMITS)
+            transport = httpx.HTTPTransport(
+                self._tls_context, limits=CONNECTION_LIMITS, socket_options=SOCKET_OPTIONS
+            )
         try:
             response = transport.handle_request(request)
             response.read()
@@ -115,7 +138,9 @@ class AsyncConnectionPool:
         if self._idle_transports:
             transport = self._idle_transports.pop()
         else:
-            transport = httpx.AsyncHTTPTransport(self._tls_context, limits=CONNECTION_LIMITS)
+            transport = httpx.AsyncHTTPTransport(
+                self._tls_context, limits=CONNECTION_LIMITS, socket_options=SOCKET_OPTIONS
+            )
         try:
             response = await transport.handle_async_request(request)
             await response.aread()

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from meshwell.client.calls import Call, retry_call, send_request
+from meshwell.client.connections import ChunkedStream
 from meshwell.client.errors import ApiError, ClientError, InvalidBatchError, TransportError
 from meshwell.client.messages import (
     Batch,
@@ -240,6 +241,7 @@ class Endpoints:
             )
         except httpx.InvalidURL as error:
             raise ClientError(f"the producer id or the cursor is not valid: {error}") from error
+        request.stream = ChunkedStream(content or b"")
         return (yield from send_request(request))
 
 

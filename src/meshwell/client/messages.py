@@ -11,7 +11,7 @@ import numpy as np
 
 from meshwell.arrays import Float64Array
 from meshwell.client.errors import InvalidBatchError
-from meshwell.features import InvalidInputError, convert_column
+from meshwell.features import convert_column
 from meshwell.features.columns import convert_scalar, has_rounded_integers
 
 ModelName = Literal["local", "snapshot"]
@@ -147,7 +147,9 @@ def encode_body(batch: Batch) -> Body:
                 for name, values in batch.items()
             }
         return Body(_encode_json(batch))
-    except (InvalidInputError, TypeError, ValueError, RecursionError) as error:
+    except MemoryError:
+        raise
+    except Exception as error:  # A column's library converts it, and has its own errors.
         raise InvalidBatchError(f"cannot encode the batch as JSON: {error}") from error
 
 

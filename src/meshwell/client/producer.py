@@ -14,7 +14,7 @@ from meshwell.client.backlog import BacklogItem, MergedBody, merge_batches
 from meshwell.client.calls import Call, retry_call
 from meshwell.client.endpoints import Endpoints
 from meshwell.client.errors import ApiError, ClientError, InvalidBatchError
-from meshwell.client.messages import Batch, BatchReceipt, Row, RowCounts, encode_body
+from meshwell.client.messages import Batch, BatchReceipt, Body, Row, RowCounts, encode_body
 from meshwell.features import MAX_ROW_COUNT, RowKind
 
 T = TypeVar("T")
@@ -33,6 +33,10 @@ def _is_invalid_batch(error: BaseException) -> bool:
     )
 
 
+def _compute_key(body: Body, cursor: str | None) -> BatchKey:
+    return xxh3_64_intdigest(body.data), cursor
+
+
 class ProducerCalls:
     """`cursor` is the last acknowledged one. `retry_count` counts repeated requests.
 
@@ -49,8 +53,8 @@ class ProducerCalls:
         self.streamed_period_s: tuple[float, float] | None = None  # as in `ProducerStatus`
         self.declaration_id: str | None = None
         self.retry_count = 0
-        # Unacknowledged batches in order, each with the caller that may skip it, if there is one.
-        self._failed_batches: dict[BatchKey, object] = {}
+        # Unacknowledged batches in order, each with the callers that may skip it.
+        self._failed_batches: dict[BatchKey, tuple[object, ...]] = {}
 
     def get_batch_row_count(self, max_row_count: int = DEFAULT_BATCH_ROW_COUNT) -> int:
         """Return `max_row_count`, reduced to the learner's limit. Any batch size is private."""
@@ -80,21 +84,32 @@ class ProducerCalls:
         are refused, because their cursor would pass its rows. Only an invalid batch can be replaced
         under the same cursor, or skipped by the caller that got its error.
         """
-        with self._record_failure((None, cursor)):
+        callers = (self._get_caller(),)
+        with self._record_failure((None, cursor), callers):
             body = encode_body(batch)
-        key, caller = (xxh3_64_intdigest(body.data), cursor), self._get_caller()
+        return (yield from self._send_body(body, cursor, local_only, kind, callers))
+
+    def _send_body(
+        self,
+        body: Body,
+        cursor: str | None,
+        local_only: bool,
+        kind: RowKind | str,
+        callers: tuple[object, ...],
+    ) -> Call[BatchReceipt]:
+        key = _compute_key(body, cursor)
         self._failed_batches = {  # A corrected batch takes the position of the invalid one.
-            key if owner and cursor and cursor == other_key[1] else other_key: owner
-            for other_key, owner in self._failed_batches.items()
-            if owner is not caller
+            key if owners and cursor and cursor == other_key[1] else other_key: owners
+            for other_key, owners in self._failed_batches.items()
+            if set(map(id, owners)).isdisjoint(map(id, callers))
         }
         arguments = (self.producer_id, self.next_sequence, body, cursor)
         put_batch = partial(
             self._endpoints._put_batch, *arguments, local_only, kind, self.declaration_id
         )
-        with self._record_failure(key):
+        with self._record_failure(key, callers):
             # A batch without a cursor does not pass an invalid one.
-            earlier_keys = (x for x, owner in self._failed_batches.items() if cursor or not owner)
+            earlier_keys = (x for x, owners in self._failed_batches.items() if cursor or not owners)
             if next(earlier_keys, key) != key:
                 raise ClientError(
                     f"producer {self.producer_id!r}: the batch was not sent, because an earlier "
@@ -128,7 +143,7 @@ class ProducerCalls:
         """
         iterator, totals = iter(records), RowCounts()
         while True:
-            with self._record_failure(None, invalid_batch_error=Exception):
+            with self._record_failure(None, (self._get_caller(),), Exception):
                 rows, cursor = [], None
                 try:
                     for record in islice(iterator, self.get_batch_row_count(batch_row_count)):
@@ -138,7 +153,7 @@ class ProducerCalls:
                     if cursor is not None:
                         yield from self._send(rows, cursor, local_only, kind)
                     elif rows:
-                        self._failed_batches[object(), None] = None
+                        self._record_unsent_records()
                     raise
             if not rows:
                 return totals
@@ -158,20 +173,23 @@ class ProducerCalls:
         """
         totals, row_limit = RowCounts(), self.get_batch_row_count(batch_row_count)
         unmerged_count = 0  # These were in a refused request, so one of them is invalid.
+        callers = self._get_caller(), backlog
         while backlog:
             items = (backlog[index][0] for index in range(1 if unmerged_count else len(backlog)))
             batch, count = merge_batches(items, row_limit)
             parts = [backlog.popleft() for _ in range(count)]
             cursor = next((item for _, item in reversed(parts) if item is not None), None)
+            body = None
             try:
-                totals += yield from self._send(batch, cursor, local_only, kind)
+                with self._record_failure((None, cursor), callers):
+                    body = encode_body(batch)
+                totals += yield from self._send_body(body, cursor, local_only, kind, callers)
             except BaseException as error:
                 parts = batch.parts if isinstance(batch, MergedBody) else parts
-                if not _is_invalid_batch(error):
-                    body = encode_body(batch)
+                if body is not None and not _is_invalid_batch(error):
                     parts = [(MergedBody(body.data, body.content_type, parts=parts), cursor)]
                 backlog.extendleft(reversed(parts))
-                if len(parts) == 1:
+                if len(parts) == 1 or not _is_invalid_batch(error):
                     raise
                 unmerged_count = len(parts)
                 continue
@@ -188,17 +206,36 @@ class ProducerCalls:
         """Return what is equal for two calls only if the second follows the first one's result."""
         return self
 
+    # Each of these takes the arguments of a call that was cancelled before its turn.
+
+    def _record_unsent_batch(
+        self, batch: Batch, cursor: str | None = None, *_: object, **__: object
+    ) -> None:
+        try:
+            self._failed_batches.setdefault(_compute_key(encode_body(batch), cursor), ())
+        except InvalidBatchError:  # Its resend fails with this key too.
+            self._failed_batches.setdefault((None, cursor), ())
+
+    def _record_unsent_records(self, *_: object, **__: object) -> None:
+        self._failed_batches[object(), None] = ()
+
+    def _record_unsent_backlog(self, backlog: deque[BacklogItem], *_: object, **__: object) -> None:
+        if backlog:
+            self._failed_batches[object(), None] = (backlog,)
+
     @contextmanager
     def _record_failure(
-        self, key: BatchKey | None, invalid_batch_error: type[Exception] = InvalidBatchError
+        self,
+        key: BatchKey | None,
+        callers: tuple[object, ...],
+        invalid_batch_error: type[Exception] = InvalidBatchError,
     ) -> Iterator[None]:
         """With `key` None, the batch is unknown, so no later `send` counts as its retry."""
         try:
             yield
         except BaseException as error:  # Also a cancellation.
             is_invalid = isinstance(error, invalid_batch_error) or _is_invalid_batch(error)
-            caller = self._get_caller() if is_invalid else None
-            self._failed_batches[key or (object(), None)] = caller
+            self._failed_batches[key or (object(), None)] = callers if is_invalid else ()
             raise
 
     def _retry_call(self, create_call: Callable[[], Call[T]]) -> Call[T]:
