@@ -14,6 +14,7 @@ skipping one is not. Wherever the position is in doubt, this consumer therefore 
 - From an offset that no longer exists, Kafka's default is to skip to the end. We read all instead.
 - A recreated topic reuses offsets, and the Kafka client continues at its old one. So the cursor has
   an anchor too: the offset and hash of a recent message. If that is gone, the partition restarts.
+  Its next message becomes the anchor only if the partition begins with that message.
 """
 
 import argparse
@@ -86,11 +87,16 @@ def create_anchor(message: Message) -> str:
 
 
 def check_anchors(
-    probe: Consumer, anchors: dict[PartitionKey, str], timeout_s: float
+    probe: Consumer, anchors: dict[PartitionKey, str], timeout_s: float, offset: int | None = None
 ) -> dict[PartitionKey, bool]:
-    """Return whether each anchor's message exists, for the partitions that answer in time."""
+    """Return whether each anchor's message exists, for the partitions that answer in time.
+
+    With `offset`, it must be the first message from there on.
+    """
     results, deadline_s = {}, time.monotonic() + timeout_s
-    probe.assign([TopicPartition(*key, int(item.split(":")[0])) for key, item in anchors.items()])
+    probe.assign(
+        [TopicPartition(*key, offset or int(item.split(":")[0])) for key, item in anchors.items()]
+    )
     while len(results) < len(anchors) and time.monotonic() < deadline_s:
         if (message := probe.poll(POLL_TIMEOUT_S)) is None:
             continue
@@ -116,6 +122,7 @@ class Feed:
         self._probe = probe  # reads anchors, outside the group
         self._anchors: dict[PartitionKey, str] = {}
         self._last_messages: dict[PartitionKey, Message] = {}
+        self._start_offsets: dict[PartitionKey, int] = {}  # of the assigned partitions
         # Two clusters can have topics of one name.
         cluster_id = probe.list_topics(timeout=REQUEST_TIMEOUT_S).cluster_id
         self._get_producer = functools.cache(
@@ -139,9 +146,12 @@ class Feed:
                     raise KafkaException(error)
                 else:  # The Kafka client retries by itself.
                     logging.warning("%s", error.str())
+            if not self._add_anchors({key: messages[0] for key, messages in batches.items()}):
+                logging.warning("a partition has a new first message; going back")
+                self._assign_partitions(self._consumer, self._consumer.assignment())
+                continue
             try:
                 for (topic, partition), messages in batches.items():
-                    self._anchors.setdefault((topic, partition), create_anchor(messages[0]))
                     self._send_messages(topic, partition, messages)
                     self._store_offset(messages[-1])
                     self._last_messages[topic, partition] = messages[-1]
@@ -149,10 +159,18 @@ class Feed:
                 logging.warning("the learner's log has changed; going back to its cursors")
                 self._assign_partitions(self._consumer, self._consumer.assignment())
 
+    def _add_anchors(self, messages: dict[PartitionKey, Message]) -> bool:
+        """Return False if the client may have waited at the offset of an earlier topic."""
+        new = {key: create_anchor(x) for key, x in messages.items() if key not in self._anchors}
+        first = {key: x for key, x in new.items() if self._start_offsets.get(key, -1) < 0}
+        results = first and check_anchors(self._probe, first, REQUEST_TIMEOUT_S, OFFSET_BEGINNING)
+        self._anchors |= new
+        return all(map(results.get, first))
+
     def _check_positions(self) -> None:
         """Notice a recreated topic or a lost log, even if no message arrives."""
         results = check_anchors(self._probe, self._anchors, CHECK_TIMEOUT_S)
-        if not all(results.values()) or any(map(self._has_log_changed, self._anchors)):
+        if not all(results.values()) or any(map(self._has_log_changed, self._start_offsets)):
             logging.warning("an anchor or the learner's log has changed; going back")
             self._assign_partitions(self._consumer, self._consumer.assignment())
         # A message that was read before its anchor was found again is from the same topic.
@@ -161,13 +179,13 @@ class Feed:
 
     def _has_log_changed(self, key: PartitionKey) -> bool:
         producer = self._get_producer(*key)
-        expected_sequence = producer.next_sequence
+        expected_position = producer.next_sequence, producer.cursor
         producer.resume()
-        return producer.next_sequence != expected_sequence
+        return (producer.next_sequence, producer.cursor) != expected_position
 
     def _assign_partitions(self, consumer: Consumer, partitions: list[TopicPartition]) -> None:
         offsets = self._read_cursors([(item.topic, item.partition) for item in partitions])
-        starts = []
+        self._start_offsets, starts = offsets, []
         for item in consumer.committed(partitions, REQUEST_TIMEOUT_S) if partitions else []:
             offset = min(item.offset, offsets[item.topic, item.partition])
             offset = offset if offset >= 0 else OFFSET_BEGINNING  # Negative: either has none.
@@ -180,6 +198,8 @@ class Feed:
         for key in keys:
             producer = self._get_producer(*key)
             producer.resume()
+            if not producer.next_sequence:  # From now on, a restore shows in this id's sequence.
+                producer.send([], kind=self._kinds[key[0]])
             cursor = producer.cursor or ""
             for name in (hash_value(key[0]), self._kinds[key[0]]):  # as stored by 0.5.0 and 0.4.0
                 earlier_id = f"kafka-{name}-{key[1]}"
