@@ -22,6 +22,7 @@ from meshwell.privacy.id_memory import DAY_S, MAX_DAY
 from meshwell.privacy.id_retention import SHORT_RETENTION_S
 from meshwell.privacy.id_rules import NOT_TRAINED, RowGroup
 from meshwell.privacy.later_instants import compute_exponents, compute_offsets_s, select_instants
+from meshwell.privacy.ledger_record import MAX_FUTURE_S
 from meshwell.privacy.scheduler import TimedBatch
 from meshwell.storage.key_segments import KeyArray
 from meshwell.storage.records import Count, UnixTime
@@ -30,7 +31,6 @@ from meshwell.storage.transaction_segments import Rows
 from meshwell.storage.transaction_store import Search, TransactionStore, TransactionStoreState
 
 MAX_WAITING_REPORT_COUNT = 200_000  # Beyond it, batches are refused. No report is evicted.
-MAX_TIME_LEAD_S = DAY_S  # As in the local model, a time further after its arrival is missing.
 MISSED_TIME_S = 1.0  # The scheduler fences a report of so old a transaction, even if unfenced.
 NO_INSTANT = 255  # the `instant_index` of a transaction that was late or fenced
 TRANSACTION = LabelCode.TRANSACTION.value
@@ -99,9 +99,26 @@ def _postpone_reports(times_s: Float64Array, transactions: Rows) -> Float64Array
     return np.where(indexes > 0, np.maximum(times_s, instants_s), times_s)
 
 
-def _pack_rows(rows: EncodedBatch, earlier_id_hashes: Sequence[int]) -> PackedBatch:
+def _join_rows(
+    statements: EncodedBatch,
+    transactions: Rows,
+    earlier_id_hashes: Sequence[int],
+    reports: list[Report],
+) -> JoinResult:
+    """`transactions` has the stored row of each of `statements`, or its own without an id."""
+    times_s, is_missed = transactions["time_s"], transactions["instant_index"] == NO_INSTANT
+    report_times_s = statements.event_times
+    rows = EncodedBatch(
+        transactions["indexes"], statements.labels, statements.id_hashes, report_times_s, times_s
+    )
     hashes = {i: EarlierIdHash(value, False) for i, value in enumerate(earlier_id_hashes) if value}
-    return replace(rows.pack_columns(), earlier_id_hashes=hashes)
+    return JoinResult(
+        replace(rows.pack_columns(), earlier_id_hashes=hashes),
+        np.select([is_missed, times_s >= 0], [MISSED_TIME_S, times_s], np.nan).tobytes(),
+        _postpone_reports(report_times_s, transactions).tobytes(),
+        reports,
+        transactions["score"].tobytes(),
+    )
 
 
 def _list_earlier_id_hashes(reports: PackedBatch) -> list[int]:
@@ -169,7 +186,7 @@ class ReportJoin:
         """Return transactions or labelled rows in the form of the store."""
         batch = rows.unpack_columns()
         times_s = batch.transaction_times
-        times_s = np.where(times_s <= arrival_s + MAX_TIME_LEAD_S, times_s, -arrival_s)
+        times_s = np.where(times_s <= arrival_s + MAX_FUTURE_S, times_s, -arrival_s)
         stored = self.store.create_rows(batch.id_hashes, times_s, batch.indexes, get_day(arrival_s))
         stored["source"] = batch.labels != TRANSACTION  # UNLABELLED or LABELLED
         if scores and self.is_stored(rows):
@@ -191,7 +208,7 @@ class ReportJoin:
             np.frombuffer(rows.labels, np.uint8),
             np.frombuffer(rows.transaction_times),
         )
-        self._control_counts.add_batch(labels, times_s, arrival_s + MAX_TIME_LEAD_S, copy_indexes)
+        self._control_counts.add_batch(labels, times_s, arrival_s + MAX_FUTURE_S, copy_indexes)
 
     def add_transactions(
         self,
@@ -323,17 +340,9 @@ class ReportJoin:
         is_found = found_rows["day"] >= self._first_day
         is_unmatched = ~is_found & (batch.id_hashes != 0)
         is_joined = ~is_unmatched
-        times_s = np.where(is_found, found_rows["time_s"], batch.transaction_times)
-        rows = EncodedBatch(
-            np.where(is_found[:, None], found_rows["indexes"], batch.indexes),
-            batch.labels,
-            batch.id_hashes,
-            batch.event_times,
-            times_s,
-        )
-        own_times_s = np.where(times_s >= 0, times_s, batch.transaction_times)
-        found_rows["instant_index"] *= is_found  # An expired row may still be in a segment.
-        own_times_s[found_rows["instant_index"] == NO_INSTANT] = MISSED_TIME_S
+        found_rows[~is_found] = self.store.create_rows(
+            batch.id_hashes, batch.transaction_times, batch.indexes, 0
+        )[~is_found]
         unmatched = batch.select_rows(is_unmatched)
         unmatched_reports = map(
             Report,
@@ -345,12 +354,11 @@ class ReportJoin:
             compress(earlier_hashes, is_unmatched),
             repeat(declaration_id),
         )
-        return JoinResult(
-            _pack_rows(rows.select_rows(is_joined), list(compress(earlier_hashes, is_joined))),
-            own_times_s[is_joined].tobytes(),
-            _postpone_reports(batch.event_times, found_rows)[is_joined].tobytes(),
+        return _join_rows(
+            batch.select_rows(is_joined),
+            found_rows[is_joined],
+            list(compress(earlier_hashes, is_joined)),
             list(unmatched_reports),
-            (found_rows["score"] * is_found)[is_joined].tobytes(),
         )
 
     def list_released_reports(self) -> list[JoinResult]:
@@ -390,18 +398,10 @@ class ReportJoin:
     def _join_released_reports(self, reports: list[Report]) -> JoinResult:
         data = b"".join(self._arrived_transactions[report.id_hash] for report in reports)
         transactions = np.frombuffer(data, self.store.dtype)
-        times_s, is_missed = transactions["time_s"], transactions["instant_index"] == NO_INSTANT
-        rows = EncodedBatch(
+        statements = EncodedBatch(
             transactions["indexes"],
             np.array([report.label for report in reports], np.uint8),
             np.array([report.id_hash for report in reports], np.uint64),
             np.array([report.reported_at_s for report in reports], np.float64),  # None is NaN.
-            times_s,
         )
-        return JoinResult(
-            _pack_rows(rows, [report.earlier_id_hash for report in reports]),
-            np.select([is_missed, times_s >= 0], [MISSED_TIME_S, times_s], np.nan).tobytes(),
-            _postpone_reports(rows.event_times, transactions).tobytes(),
-            reports,
-            transactions["score"].tobytes(),
-        )
+        return _join_rows(statements, transactions, [x.earlier_id_hash for x in reports], reports)

@@ -1,0 +1,42 @@
+"""A report or retraction has its effect at any times that the learner accepts."""
+
+import math
+
+import pytest
+
+from meshwell.privacy.ledger_record import MAX_FUTURE_S
+from tests.core.network import Network
+from tests.core.test_changed_kinds import list_shared_labels, send_row
+from tests.core.test_report_join import (
+    DAY_S,
+    REPORT,
+    TRANSACTION,
+)
+from tests.core.test_sharing import remove_fence
+
+
+@pytest.fixture
+def network(tmp_path):
+    network = Network(tmp_path, 2, has_transactions=False)
+    network.run_rounds(60)
+    return network
+
+
+@pytest.mark.parametrize("is_report_first", [False, True])
+@pytest.mark.parametrize("lead_s", [DAY_S - 60, DAY_S + 60, MAX_FUTURE_S - 1])
+def test_report_follows_a_transaction_of_any_scheduled_lead(network, lead_s, is_report_first):
+    time_s = network.now.wall_s
+    rows = [(TRANSACTION, time_s + lead_s), (REPORT, time_s)]
+    for row in rows[:: -1 if is_report_first else 1]:
+        send_row(network, *row)
+    network.run_rounds(60)
+    assert not network.shared_rows
+    assert network.learners[0].get_status().waiting_row_count == 2
+
+
+def test_own_event_time_does_not_date_the_report_of_an_untimed_transaction(network):
+    remove_fence(network, "producer")
+    send_row(network, TRANSACTION, math.nan)
+    assert send_row(network, REPORT, network.now.wall_s, producer_id="disputes") == (0, 0, 1, 0)
+    network.run_rounds(60)
+    assert list_shared_labels(network) == [TRANSACTION]
