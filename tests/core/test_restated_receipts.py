@@ -14,7 +14,7 @@ def test_report_after_its_retraction_is_no_duplicate(network, is_upgraded):
     for label in (REPORT, RETRACTION, REPORT):
         network.run_rounds(5)
         if is_upgraded:  # Release 0.4.0 stored only the flags.
-            network.learners[0]._gate.scheduler._retractions.statements.clear()
+            network.learners[0]._gate.scheduler._retractions.statements.runs.clear()
         *_, duplicate_count = network.send_rows(network.create_rows([1], label=label))
     assert duplicate_count == 0
 

@@ -18,8 +18,9 @@ from meshwell.local_features.history import HISTORY_DTYPE
 from meshwell.local_features.labels import STATEMENT_DTYPE
 from meshwell.local_features.rows import CARD_MASK
 from meshwell.local_model import formats, sample
-from meshwell.privacy import SchedulerState
+from meshwell.privacy import SchedulerState, retractions
 from meshwell.privacy.id_memory import MAX_DAY
+from meshwell.privacy.id_table import remove_ids
 from meshwell.privacy.row_buffer import RowBuffer, RowBufferState, create_row_dtype
 from meshwell.privacy.scheduler import LABEL_CODES
 from meshwell.storage.key_segments import KeyArray
@@ -147,8 +148,8 @@ class Eraser:
             buffers={kind: self._erase_buffer(item, dtype) for kind, item in state.buffers.items()},
             backlog=backlog,
             deferred_counts=deferred_counts,
-            retractions=_remove_keys(state.retractions, self._ids),
-            statements=_remove_keys(state.statements, self._ids),
+            withdrawals=remove_ids(state.withdrawals, retractions.WITHDRAWAL_DTYPE, self._ids),
+            statements=remove_ids(state.statements, retractions.STATEMENT_DTYPE, self._ids),
             unconfirmed_reports=_remove_keys(state.unconfirmed_reports, self._ids),
         )
 

@@ -15,7 +15,7 @@ from meshwell.arrays import Float32Array
 from meshwell.features import LabelCode
 from meshwell.local_model.model import EarlierFit
 from meshwell.local_model.upgrade_checks import IncompleteHistory
-from meshwell.migrations import version_1, version_2, version_3, version_4
+from meshwell.migrations import version_1, version_2, version_3, version_4, version_5
 from meshwell.migrations.ridge import fit_earlier_weights
 from meshwell.privacy.ledger_record import LedgerRecord, decode_current_record
 from meshwell.storage.records import RECORD_VERSION, RecordError
@@ -49,7 +49,8 @@ def decode_ledger_record(data: bytes) -> LedgerRecord:
 
 def migrate_checkpoint(data: bytes) -> bytes:
     """Its local model needs the features, so `migrate_local_model` converts that."""
-    return _apply_steps(data, {1: version_1.convert_checkpoint, 2: version_2.convert_checkpoint})
+    steps = {1: version_1.convert_checkpoint, 2: version_2.convert_checkpoint}
+    return _apply_steps(data, {**steps, 5: version_5.convert_checkpoint})
 
 
 def migrate_log_record(data: bytes, ledger_time_s: float) -> bytes:
