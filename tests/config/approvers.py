@@ -42,7 +42,18 @@ class Follower:
 
     def receive_batch(self, batch):
         errors = self.store.apply_batch(batch, self.watcher.config, self.watcher.alliance)
+        self.reload_files()
+        return errors
+
+    def apply_stored_updates(self):
+        self.reload_files()
+        self.store.newest = max(
+            self.watcher.newest_alliance, self.store.newest, key=lambda item: item.version
+        )
+        self.store.apply_stored_updates(self.watcher.config, self.watcher.alliance)
+        self.reload_files()
+
+    def reload_files(self):
         self.watcher.request_reload()
         self.watcher.poll_files()
         self.watcher.save_accepted_copy()
-        return errors

@@ -139,6 +139,21 @@ def test_closed_list_accepts_its_appended_codes_only(first, build_version):
         build_version(second, fields=(Field(("a",), codes=(("x", "w"), "y", "z", 0)),))
 
 
+@pytest.mark.parametrize("code", ["unknown", "NA", "-", "'x", "'z", 0])
+def test_appended_code_changes_no_earlier_index(first, build_version, code):
+    def create_fields(*codes):
+        return Field(("a",), codes=("x", "y", *codes)), Field(("a", "b"), 300)
+
+    first = replace(first, features=replace(FEATURES, fields=create_fields()))
+    second = build_version(first, fields=create_fields("z"))
+    third = build_version(second, fields=create_fields("z", code))
+    values = ["x", "z", None, "none", code]
+    new = encode_values(third.features, "a", values)
+    old = encode_values(second.features, "a", values[: 4 + (code != 0)])
+    assert np.array_equal(new[: len(old), :-1], old)
+    assert new[-1, -1] not in new[:-1, -1]
+
+
 def test_appended_field_cannot_change_a_cross(first, build_version):
     first = replace(first, features=replace(FEATURES, fields=FIELDS[2:]))
     with pytest.raises(ConfigError, match="give it only a size"):
@@ -148,7 +163,7 @@ def test_appended_field_cannot_change_a_cross(first, build_version):
 def test_version_cannot_withdraw_a_change(first, build_version):
     second = build_version(first, fields=FIELDS[:1])
     for settings in {"changes": (ModelChange(0.0),)}, {"features": first.features}:
-        with pytest.raises(ConfigError, match=r"must start with those|cannot become required"):
+        with pytest.raises(ConfigError, match=r"retires the field|cannot become required"):
             check_succession(second, replace(second, version=3, **settings))
 
 

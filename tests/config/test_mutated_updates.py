@@ -36,12 +36,12 @@ def test_mutated_update_gives_the_signed_version_or_an_error(tmp_path, mutate, i
         return add_signatures(update, first.alliance_id, KEYS[:2]).encode_line()
 
     line = encode_update(update := create_update([first], second))
-    assert store.follow_batch(line)[0] == second
+    assert store.follow_batch(line)[0] == [first, second]
     for _ in range(500):
         difference = mutate(update.difference.encode(), rng).decode(errors="replace")
         batch = mutate(line, rng)
         if is_signed_again:
             batch = encode_update(replace(update, difference=difference))
-        alliance, _, errors = store.follow_batch(batch)
+        (*_, alliance), _, errors = store.follow_batch(batch)
         assert alliance in (first, second)
         assert alliance == second or errors or not batch or b'"version":1,' in batch

@@ -119,7 +119,7 @@ def test_pending_version_delays_no_revocation_or_withdrawal_of_a_key(tmp_path, f
     follower = Follower(config_path)
     follower.receive_batch(b"".join(create_line([a], b) for a, b in itertools.pairwise(versions)))
     for watcher in follower.watcher, ConfigWatcher(config_path):
-        assert watcher.alliance == first
+        assert watcher.alliance == versions[1]
         for member_id in "birch", "cedar":
             with pytest.raises(PeerIdentityError):
                 watcher.tls.get_dial_address(first.get_member(member_id).slot)
@@ -177,7 +177,7 @@ def test_damaged_batch_changes_nothing(first, second, config_path):
         index = rng.randrange(len(line) - 1)
         suffix = rng.choice([b"", bytes([line[index] ^ 1 << rng.randrange(8)]) + line[index + 1 :]])
         # A few bits of Base64 are padding.
-        assert follower.store.follow_batch(line[:index] + suffix)[0] == first or (
+        assert follower.store.follow_batch(line[:index] + suffix)[0] == [first] or (
             decode_update(line[:index] + suffix) == decode_update(line)
         )
     huge_version = line.replace(b'"version":2', b'"version":%d' % 2**64, 1)

@@ -105,7 +105,7 @@ def test_any_sequence_of_update_frames_has_one_task_of_each_kind_per_slot(seed):
         applications[slot] = on_done
         applied_sizes.append(len(batch))
 
-    exchange = UpdateExchange(lambda _, on_done: loads.append(on_done), apply_batch)
+    exchange = UpdateExchange(lambda *arguments: loads.append(arguments[-1]), apply_batch)
     exchange.announce_version(2)
     for slot in (slots := range(3)):
         exchange.open_link(slot)

@@ -30,8 +30,8 @@ class Endpoint:
         self.exchange.announce_version(version)
         self.exchange.open_link(0)
 
-    def load_batch(self, version, on_done):
-        self.load_count += 1
+    def load_batch(self, base_version, last_version, on_done):
+        self.load_count, self.limits = self.load_count + 1, (base_version, last_version)
         self.callbacks.append(lambda: on_done(self.batch))
 
     def apply_batch(self, slot, batch, on_done):
@@ -64,6 +64,21 @@ def test_batch_arrives_once_and_then_both_ends_are_idle(size):
     assert (behind.batches, ahead.load_count, behind.exchange.version) == ([batch], 1, 2)
     assert not ahead.exchange.is_active
     assert not behind.exchange.is_active
+
+
+def test_missing_updates_are_requested_once_and_again_when_the_peer_gains_some():
+    peer, member = Endpoint(5), Endpoint(5)
+    peer.exchange.announce_version(5, range(4, 6))
+    member.exchange.announce_version(5, range(3, 6))
+    run_rounds(peer, member, 2 * RETRY_DELAY_ROUNDS)
+    assert (peer.limits, member.limits) == ((2, 5), (3, 5))
+    assert peer.load_count == member.load_count == 1
+    peer.batch = b"updates"
+    peer.exchange.announce_version(5)
+    run_rounds(peer, member, 3 * RETRY_DELAY_ROUNDS)
+    assert member.batches == [b"", b"updates"]
+    assert not peer.exchange.is_active
+    assert not member.exchange.is_active
 
 
 def test_member_without_approvers_sends_nothing_until_it_has_some():

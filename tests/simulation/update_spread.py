@@ -74,7 +74,7 @@ class Member:
     def call_later(self, delay_s, callback):
         self.timers.append((self.tick + math.ceil(delay_s / ROUND_INTERVAL_S), callback))
 
-    def load_batch(self, version, on_done):
+    def load_batch(self, base_version, last_version, on_done):
         if not self.is_dishonest:
             self.call_later(0, lambda: on_done(self.revocation.line))
         elif self.rng.random() < 0.5:

@@ -81,7 +81,7 @@ def publish_update(config_path: Path, update_paths: Sequence[Path]) -> SignedUpd
         raise ConfigError(f"{data_directory} is missing; start the learner first")
     with lock_file(config_path):
         store.scan_directory()
-        newest = store.follow_batch(store.load_batch(store.newest.version))[0]
+        newest = store.follow_batch(store.load_batch(store.newest.version))[0][-1]
         if update.fingerprint == newest.compute_fingerprint():  # after `meshwell alliance apply`
             update = msgspec.structs.replace(update, signatures=verify_approvals(newest, update))
         else:

@@ -4,7 +4,7 @@ import datetime
 
 import msgspec
 
-from meshwell.config.alliance import Alliance, FormerMember, RosterEntry
+from meshwell.config.alliance import Alliance, FormerMember, ModelChange, RosterEntry
 from meshwell.config.keys import compute_key_id
 
 
@@ -20,11 +20,9 @@ def describe_changes(current: Alliance | None, proposed: Alliance) -> list[str]:
         for name, value in _describe_settings(proposed).items()
         if value != current_settings.get(name)
     ]
-    for change in proposed.list_changes()[len(current.list_changes()) if current else 0 :]:
-        parts = [f"label delay {change.label_delay_s:g} s"] if change.label_delay_s else []
-        parts += [f"{name} is appended" for name in change.appended_fields]
-        parts += [f"{name} is retired" for name in change.retired_fields]
-        lines.append(f"from {format_time(change.start_time_s)}: {', '.join(parts)}")
+    old_changes, new_changes = current.list_changes() if current else [], proposed.list_changes()
+    lines += [f"no longer {_describe_change(x)}" for x in old_changes if x not in new_changes]
+    lines += [_describe_change(x) for x in new_changes if x not in old_changes]
     current_holders = (
         {holder.id: holder for holder in current.get_slot_holders()} if current else {}
     )
@@ -36,6 +34,13 @@ def describe_changes(current: Alliance | None, proposed: Alliance) -> list[str]:
         f"- {member_id}: absent, and its slot is not reserved" for member_id in current_holders
     ]
     return lines
+
+
+def _describe_change(change: ModelChange) -> str:
+    parts = [f"label delay {change.label_delay_s:g} s"] if change.label_delay_s else []
+    parts += [f"{name} is appended" for name in change.appended_fields]
+    parts += [f"{name} is retired" for name in change.retired_fields]
+    return f"from {format_time(change.start_time_s)}: {', '.join(parts)}"
 
 
 def _describe_settings(alliance: Alliance) -> dict[str, object]:

@@ -6,7 +6,8 @@ from pathlib import Path
 import tomlkit
 
 from meshwell.config.files import SECRET_MODE, lock_file, read_file, write_file
-from meshwell.config.member import MemberConfig, parse_member_config
+from meshwell.config.member import MemberConfig, load_member_config, parse_member_config
+from meshwell.config.restrictions import Restrictions, load_restrictions, merge_restrictions
 
 
 def save_member_file(path: Path, text: str) -> MemberConfig:
@@ -27,6 +28,23 @@ def set_member_blocked(path: Path, member_id: str, is_blocked: bool) -> MemberCo
         return {"blocked_members": sorted(other_ids | {member_id} if is_blocked else other_ids)}
 
     return _edit_member_file(path, compute_changes)
+
+
+def reinstate_restrictions(config_path: Path) -> list[str]:
+    """Add the stored restrictions to a member file that may be new or old, and describe each."""
+    config = load_member_config(config_path)
+    stated = Restrictions.from_config(config)
+    merged = merge_restrictions(stated, load_restrictions(config_path, config))
+    changes: dict[str, object] = {}
+    if names := merged.local_columns - stated.local_columns:
+        changes["columns"] = config.columns | dict.fromkeys(sorted(names), "local")
+    if merged.blocked_members != stated.blocked_members:
+        changes["blocked_members"] = sorted(merged.blocked_members - {config.member_id})
+    if merged.manual_changes != stated.manual_changes:
+        changes["automatic_changes"] = sorted({*config.automatic_changes} - merged.manual_changes)
+    if changes:
+        update_member_file(config_path, changes)
+    return [f"the member file keeps the earlier {key} = {value}" for key, value in changes.items()]
 
 
 def _edit_member_file(

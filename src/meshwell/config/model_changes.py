@@ -62,9 +62,13 @@ def _find_addition(base: Alliance, field: Field) -> Field | None:
 
 
 def check_model_succession(current: Alliance, proposed: Alliance) -> None:
-    old, new, old_changes = current.features, proposed.features, current.changes or ()
-    if (proposed.changes or ())[: len(old_changes)] != old_changes:
-        raise ConfigError(f"changes must start with those of version {current.version}")
+    """Label delays and start times may differ, so that a version can join two with one number."""
+    old, new = current.features, proposed.features
+    if names := set(current.list_retired_fields()).difference(proposed.list_retired_fields()):
+        raise ConfigError(
+            f"version {current.version} retires the field {min(names)!r} permanently; build a "
+            "version that retires it too"
+        )
     kept = replace(new, fields=new.fields[: len(old.fields)], optional_columns=())
     appended_fields = new.fields[len(old.fields) :]
     if kept != replace(old, optional_columns=()) or not all(x.is_appended for x in appended_fields):
@@ -79,8 +83,8 @@ def check_model_succession(current: Alliance, proposed: Alliance) -> None:
         raise ConfigError(
             f"appended fields have {count} parameters; the limit is {MAX_APPENDED_PARAMETER_COUNT}"
         )
-    for field in appended_fields:
-        _check_appended_field(old, new, field)
+    for index, field in enumerate(appended_fields, len(old.fields)):  # It may skip versions.
+        _check_appended_field(replace(kept, fields=new.fields[:index]), new, field)
 
 
 def _list_required_columns(spec: FeatureSpec) -> set[str]:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from meshwell.config.alliance import Alliance, FormerMember, RosterEntry
+from meshwell.config.alliance import Alliance, FormerMember, ModelChange, RosterEntry
 from meshwell.config.member import ChangeKind, MemberConfig
 from meshwell.config.succession import check_succession
 from meshwell.config.tls import get_own_entry
@@ -16,12 +16,13 @@ def find_pending_reason(config: MemberConfig, current: Alliance, signed: Allianc
     kinds = {kind for kind, _, _ in _list_changes(current, signed)}
     if signed.approvers != current.approvers:
         kinds.add("approvers")
-    if any(change.label_delay_s for change in signed.list_changes()[len(current.list_changes()) :]):
+    changes = set(current.list_changes()) ^ set(signed.list_changes())
+    if _list_label_delays(signed) != _list_label_delays(current):
         kinds.add("label_delay")
     names = set(Alliance.__struct_fields__).difference(AUTOMATIC_FIELDS)
     declined: list[str] = sorted(kinds.difference(config.automatic_changes))
-    is_retiring = signed.list_retired_fields() != current.list_retired_fields()
-    if is_retiring or any(getattr(signed, name) != getattr(current, name) for name in names):
+    has_field_change = any(change.retired_fields or change.appended_fields for change in changes)
+    if has_field_change or any(getattr(signed, name) != getattr(current, name) for name in names):
         declined.append("features")
     try:
         check_succession(current, signed)
@@ -34,6 +35,10 @@ def find_pending_reason(config: MemberConfig, current: Alliance, signed: Allianc
             "automatic_changes does not cover; run `meshwell alliance export`, and apply that file"
         )
     return None
+
+
+def _list_label_delays(alliance: Alliance) -> list[ModelChange]:
+    return [change for change in alliance.list_changes() if change.label_delay_s]
 
 
 def list_withdrawn_ids(config: MemberConfig, current: Alliance, pending: Alliance) -> list[str]:

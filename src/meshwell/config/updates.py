@@ -54,7 +54,7 @@ def decode_update(line: bytes) -> SignedUpdate:
 def create_update(bases: Sequence[Alliance], proposed: Alliance) -> SignedUpdate:
     """Return the unsigned update that leads to `proposed` from each of `bases`."""
     settings = {
-        name: value
+        name: None if value is msgspec.UNSET else value
         for name, value in msgspec.structs.asdict(proposed).items()
         if name not in HOLDER_FIELDS and any(getattr(base, name) != value for base in bases)
     }
@@ -125,7 +125,9 @@ def _apply_difference(current: Alliance, update: SignedUpdate) -> Alliance:
         values = msgspec.structs.asdict(current) | difference.settings
         values["members"] = [holder for holder in ordered if isinstance(holder, RosterEntry)]
         values["former_members"] = [item for item in ordered if isinstance(item, FormerMember)]
-        values = {name: value for name, value in values.items() if value is not msgspec.UNSET}
+        values = {
+            name: value for name, value in values.items() if value not in (None, msgspec.UNSET)
+        }
         proposed = msgspec.convert(values, Alliance)
         if (proposed.version, proposed.compute_fingerprint()) != (
             update.version,

@@ -18,6 +18,12 @@ from meshwell.config.checked_alliance import (
 )
 from meshwell.config.files import FileStamp, UnreadableFileError, read_file_stamp
 from meshwell.config.member import MemberConfig, load_member_alliance, load_member_config
+from meshwell.config.restrictions import (
+    Restrictions,
+    list_restriction_paths,
+    load_restrictions,
+    save_restrictions,
+)
 from meshwell.config.succession import check_succession
 from meshwell.config.tls import PeerTls, get_own_entry
 from meshwell.config.tokens import Tokens
@@ -58,8 +64,11 @@ class ConfigWatcher:
         self._errors: list[str] = []  # of the last reload
         self.is_current, self._is_reload_requested = True, False
         self.config = self._load_config()
-        self._unsaved_copies: dict[Path, Alliance] = {}
-        self._switch_alliance(self.config, self._load_successor(self.config, None))
+        self._unsaved_copies: dict[Path, Alliance | Restrictions] = {}
+        self._restrictions: Restrictions | None = None  # of `config`, without a version's blocks
+        installed = load_member_alliance(self.config)
+        self.alliance = self._check_successor(self.config, installed, is_starting=True)
+        self._switch_alliance(self.config, self.alliance, is_current=True)
         self._check_columns(self.config, self.alliance)
         self._start_features = self.alliance.features
 
@@ -78,10 +87,16 @@ class ConfigWatcher:
         self._is_reload_requested = True
 
     def save_accepted_copy(self) -> None:
-        """Remember a roster that was not installed by `apply`. After a failure, call again."""
-        for path, alliance in list(self._unsaved_copies.items()):
+        """Remember the restrictions, and a roster that was not installed by `apply`.
+
+        After a failure, call again.
+        """
+        for path, value in list(self._unsaved_copies.items()):
             with contextlib.suppress(ConfigError):
-                save_checked_copy(alliance, path)
+                if isinstance(value, Alliance):
+                    save_checked_copy(value, path)
+                else:
+                    save_restrictions(value, path)
                 del self._unsaved_copies[path]
 
     def poll_files(self) -> list[str]:
@@ -98,6 +113,7 @@ class ConfigWatcher:
             return []
         previous_errors, self._errors = self._errors, []
         self.is_current = self._reload_files()
+        self._errors = list(dict.fromkeys(self._errors))
         return self._errors if is_modified or self._errors != previous_errors else []
 
     def _reload_files(self) -> bool:
@@ -107,16 +123,14 @@ class ConfigWatcher:
             loaded = self._load_config()
             config = self._keep_restart_only_values(loaded)
             try:
-                alliance = self._load_successor(config, self.alliance)
-            except UnreadableFileError:
-                self._check_columns(loaded, self.alliance)
-                self.config = config
-                raise
-            except ConfigError as error:
+                alliance = self._check_successor(config, load_member_alliance(config))
+            except ConfigError as error:  # It must not keep a signed revocation from applying.
                 self._errors.append(str(error))
-                alliance = self.alliance
+                is_current, alliance = not isinstance(error, UnreadableFileError), self.alliance
+                with contextlib.suppress(ConfigError):
+                    alliance = self._check_successor(config, self.alliance)
             self._check_columns(loaded, alliance)  # It may name a column that `alliance` appends.
-            self._switch_alliance(config, alliance)
+            self._switch_alliance(config, alliance, is_current)
             if self.alliance.features != self._start_features:
                 self._errors.append(f"the features of version {alliance.version} need a restart")
         except (ConfigError, OSError) as error:
@@ -129,8 +143,10 @@ class ConfigWatcher:
             is_current = False
         return is_current
 
-    def _switch_alliance(self, config: MemberConfig, alliance: Alliance) -> None:
+    def _switch_alliance(self, config: MemberConfig, alliance: Alliance, is_current: bool) -> None:
         """A pending version cannot delay a revocation: its withdrawals apply as blocks."""
+        config = self._keep_local_columns(config, alliance)
+        restrictions = Restrictions.from_config(config)
         pending = load_pending_copy(self.config_path, config, alliance)
         if pending and (reason := find_pending_reason(config, alliance, pending)):
             self._errors.append(reason)
@@ -139,10 +155,28 @@ class ConfigWatcher:
         elif pending:  # The policy has changed.
             alliance = pending
             paths = list_accepted_copy_paths(self.config_path, config)
-            self._unsaved_copies = dict.fromkeys(paths, alliance)
-        self.config = config
-        self.tls, self.alliance = PeerTls(config, alliance), alliance
+            self._unsaved_copies |= dict.fromkeys(paths, alliance)
+        if restrictions != self._restrictions:
+            paths = list_restriction_paths(self.config_path, config)
+            self._unsaved_copies |= dict.fromkeys(paths, restrictions)
+        previous_config, self.config, self._restrictions = self.config, config, restrictions
+        if is_current or (config, alliance) != (previous_config, self.alliance):  # not at each poll
+            self.tls, self.alliance = PeerTls(config, alliance), alliance
         self.newest_alliance = pending or alliance
+
+    def _keep_local_columns(self, config: MemberConfig, alliance: Alliance) -> MemberConfig:
+        """Only the decision "shared" ends a decision "local". A file that omits it may be new."""
+        earlier, spec = self._restrictions, alliance.features
+        names = (earlier or load_restrictions(self.config_path, config)).local_columns
+        names = names.intersection((*spec.column_names, spec.label_column)) - config.columns.keys()
+        if not names:
+            return config
+        self._errors.append(
+            f"{self.config_path}: [columns] omits {', '.join(sorted(names))}; each stays local "
+            'until you set it to "shared" or "local"'
+        )
+        columns = config.columns | dict.fromkeys(sorted(names), "local")
+        return msgspec.structs.replace(config, columns=columns)
 
     def _check_columns(self, config: MemberConfig, alliance: Alliance) -> None:
         if message := config.column_policy.describe_unknown_columns(alliance.features):
@@ -160,10 +194,13 @@ class ConfigWatcher:
                 self._errors.append(f"{self.config_path}: {error}")
         return msgspec.structs.replace(config, **current_values)
 
-    def _load_successor(self, config: MemberConfig, current: Alliance | None) -> Alliance:
-        alliance = load_member_alliance(config)
-        checked_copy = load_checked_copy(self.config_path, config, alliance.alliance_id)
-        alliance = select_applied_alliance(alliance, checked_copy)
+    def _check_successor(
+        self, config: MemberConfig, installed: Alliance, is_starting: bool = False
+    ) -> Alliance:
+        """Return `installed`, or a later signed version, if it can replace the present one."""
+        current = None if is_starting else self.alliance
+        checked_copy = load_checked_copy(self.config_path, config, installed.alliance_id)
+        alliance = select_applied_alliance(installed, checked_copy)
         known_alliances = filter(None, (checked_copy, current))
         newest = max(known_alliances, key=lambda known: known.version, default=None)
         with prefix_errors(config.alliance_path):
@@ -171,8 +208,10 @@ class ConfigWatcher:
                 check_succession(current, alliance)
             check_replacement(newest, alliance)
         get_own_entry(config, alliance)
-        paths = list_accepted_copy_paths(self.config_path, config)
-        self._unsaved_copies = {} if alliance == checked_copy else dict.fromkeys(paths, alliance)
+        for path in list_accepted_copy_paths(self.config_path, config):
+            self._unsaved_copies[path] = alliance
+            if alliance == checked_copy:
+                del self._unsaved_copies[path]
         return alliance
 
     def _load_config(self) -> MemberConfig:

@@ -14,9 +14,6 @@ from meshwell.features.spec import DEFAULT_FEATURES, FeatureSpec
 
 ColumnDecision = Literal["shared", "local"]
 
-_DEFAULT_DECISIONS: Mapping[str, ColumnDecision] = dict.fromkeys(
-    (*DEFAULT_FEATURES.column_names, DEFAULT_FEATURES.label_column), "shared"
-)
 DECISION_ADVICE = (
     'under [columns] in the member file, set each to "shared" if no other row affects its value, '
     'and to "local" if one does, as in a count, sum or average over the card\'s transactions'
@@ -30,7 +27,9 @@ class ColumnPolicy:
 
     def list_local_columns(self, spec: FeatureSpec) -> list[str]:
         """Return the columns on which nothing that the member sends may depend."""
-        decisions = {**_DEFAULT_DECISIONS, **self.decisions}
+        default_names = _list_founding_columns(spec).intersection(DEFAULT_FEATURES.column_names)
+        default_names |= {spec.label_column} & {DEFAULT_FEATURES.label_column}
+        decisions = {**dict.fromkeys(default_names, "shared"), **self.decisions}
         names = (*spec.column_names, spec.label_column)
         return [name for name in names if decisions.get(name, self.undecided) != "shared"]
 
@@ -40,7 +39,7 @@ class ColumnPolicy:
     def is_sharing_paused(self, spec: FeatureSpec) -> bool:
         """Every sum depends on the label, so no row can be shared without it."""
         # A release that shared undecided columns has not shared an appended one.
-        names = {name for field in spec.fields if not field.is_appended for name in field.columns}
+        names = _list_founding_columns(spec)
         is_waiting = self.undecided == "wait" and bool(names & {*self.list_undecided_columns(spec)})
         return is_waiting or spec.label_column in self.list_local_columns(spec)
 
@@ -66,6 +65,10 @@ class ColumnPolicy:
         if self.is_sharing_paused(spec):
             return f'no row is shared while the label column {spec.label_column!r} is "local"'
         return None
+
+
+def _list_founding_columns(spec: FeatureSpec) -> set[str]:
+    return {name for field in spec.fields if not field.is_appended for name in field.columns}
 
 
 def describe_undecided_columns(names: list[str], is_sharing_paused: bool) -> str:

@@ -1,9 +1,10 @@
 """The columns that one kind of row has, and the step from their codes to a batch."""
 
+import contextlib
 import copy
 import functools
 from array import array
-from collections.abc import Collection, Container, Generator, Sequence
+from collections.abc import Collection, Container, Generator, Iterator, Sequence
 from itertools import accumulate, chain
 from typing import cast
 
@@ -77,7 +78,22 @@ def index_refinement(spec: FeatureSpec, field: Field) -> dict[int, int]:
             raise FeatureSpecError(f"code {value!r} of {field.name!r}: {error}") from None
         if indexes.setdefault(code, 1 + index) != 1 + index:
             raise FeatureSpecError(f"code {value!r} of {field.name!r} is a spelling of another")
+    for later in spec.fields[spec.fields.index(field) + 1 :]:
+        if later.columns == field.columns:
+            indexes |= {new: indexes.get(old, 0) for new, old in _list_earlier_codes(spec, later)}
     return dict(sorted(indexes.items()))
+
+
+def _list_earlier_codes(spec: FeatureSpec, field: Field) -> Iterator[tuple[int, int]]:
+    """Yield the new and the earlier code of each value that was valid before the refinement."""
+    name, earlier_fields = field.columns[0], spec.fields[: spec.fields.index(field)]
+    earlier_spec = FeatureSpec(spec.label_column, earlier_fields, version=spec.version)
+    rules = _create_feature_rule(spec, name), _create_feature_rule(earlier_spec, name)
+    for value in field.index_codes():
+        with contextlib.suppress(ValueError):
+            new, old = (x.compute_code(x.parse_value(value, DecimalMark.POINT)) for x in rules)
+            if new != old:  # A closed list takes a word such as "unknown" as missing.
+                yield new, old
 
 
 def _create_category_rule(
@@ -214,6 +230,12 @@ class RowSchema:
             )
             if field.refinement and (table := [*index_refinement(spec, field).items()])
         ]
+        self._earlier_codes = [
+            (feature_names.index(field.columns[0]), *pair)
+            for field in reversed(fields)
+            if field.refinement
+            for pair in _list_earlier_codes(spec, field)
+        ]
         self._known_keys = list_standard_keys(spec).union(self.column_names)
         self.invalid_rows: dict[str, list[int]] | None = None
         self._collision_table: Codes = np.empty(0, np.uint64)
@@ -347,11 +369,14 @@ class RowSchema:
         """Return the rows from `start` to `stop`. The batch shares no memory with `codes`."""
         if self._local_indexes:
             self.select_local_codes(codes := codes.copy())
+        refined_codes = codes[:, start:stop]
+        if self._earlier_codes:
+            self._restore_earlier_codes(codes := codes.copy())
         columns = _encoder.pack_codes(
             self._layout, codes, len(codes), start, stop, self._collision_table
         )
         if self._refinements:
-            columns = self._refine_indexes(columns, codes[:, start:stop])
+            columns = self._refine_indexes(columns, refined_codes)
         if self.kind == RowKind.FRAUD_REPORTS:
             columns = self._clear_absent_features(columns, codes[:, start:stop])
         writable_columns = cast(_PackedColumns, map(bytearray, columns))
@@ -366,6 +391,9 @@ class RowSchema:
         if self._local_indexes:
             values = self.select_local_codes(self.view_codes(codes)[:, :row_count])
             local_codes = values.tobytes() if len(values) > 4 or values[3].any() else b""
+        refined_codes = codes
+        if self._earlier_codes:
+            self._restore_earlier_codes(self.view_codes(codes := codes.copy()))
         stop = row_count if row_count < STEP_ROW_COUNT else STEP_ROW_COUNT
         columns = _encoder.pack_codes(layout, codes, column_count, 0, stop, table)
         if row_count > STEP_ROW_COUNT:
@@ -377,11 +405,16 @@ class RowSchema:
                 parts.append(_encoder.pack_codes(layout, codes, column_count, start, stop, table))
             columns = tuple(map(b"".join, zip(*parts, strict=True)))
         if self._refinements:
-            columns = self._refine_indexes(columns, self.view_codes(codes)[:, :row_count])
+            columns = self._refine_indexes(columns, self.view_codes(refined_codes)[:, :row_count])
         if self.kind == RowKind.FRAUD_REPORTS:
             columns = self._clear_absent_features(columns, self.view_codes(codes)[:, :row_count])
         packed = cast(_PackedColumns, columns)
         return PackedBatch(row_count, self._field_count, *packed, earlier_id_hashes, local_codes)
+
+    def _restore_earlier_codes(self, codes: Codes) -> None:
+        """Only its refinement reads an appended code, so no other field's index changes."""
+        for column_index, code, earlier_code in self._earlier_codes:
+            codes[column_index, codes[column_index] == code] = earlier_code
 
     def _refine_indexes(self, columns: Sequence[bytes], codes: Codes) -> tuple[bytes, ...]:
         indexes = np.frombuffer(columns[0], np.uint16).reshape(-1, self._field_count).copy()

@@ -37,6 +37,8 @@ from meshwell.config.files import (
     write_json_file,
 )
 from meshwell.config.keys import get_key_paths
+from meshwell.config.member_edits import update_member_file
+from meshwell.config.update_store import UpdateStore, get_update_prefix
 from meshwell.core import LedgerRecord, copy_rows
 from meshwell.core.start_marker import is_marker_ahead, write_start_marker
 from meshwell.errors import MeshwellError
@@ -110,9 +112,13 @@ def create_backup(
     newest_records = read_newest_records(config.data_directory, file_system) or markers or []
     if not newest_records:
         verify_ledger(config.data_directory)
-    verify_alliance(alliance := ConfigWatcher(config_path).alliance)
+    watcher = ConfigWatcher(config_path)
+    verify_alliance(alliance := watcher.alliance)
     member_paths = _list_member_files(config_path, config, alliance)
     contents = {path.name: read_file(path) for path in member_paths}
+    prefix = get_update_prefix(get_start_marker_path(config_path)).name
+    for version, paths in UpdateStore(config_path, config, alliance).find_update_paths().items():
+        contents[f"{prefix}{version}.json"] = UpdateStore.load_update(paths)
     with stage_output(backup_directory) as staging_directory:
         log_directory = staging_directory / LOG_DIRECTORY_NAME
         member_directory = staging_directory / MEMBER_DIRECTORY_NAME
@@ -139,6 +145,8 @@ def create_backup(
         check_read_errors(file_system, config.data_directory, marker_path)  # also of later reads
         for name, content in contents.items():
             write_file(member_directory / name, content, SECRET_MODE)
+        if (columns := watcher.config.columns) != config.columns:  # Omitted ones stay local.
+            update_member_file(member_directory / config_path.name, {"columns": columns})
         if alliance.approvers:  # A signed version may have succeeded the installed file.
             save_alliance(alliance, member_directory / config.alliance_path.name)
         save_checked_copy(

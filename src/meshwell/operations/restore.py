@@ -21,7 +21,7 @@ from meshwell.config import (
     load_member_config,
 )
 from meshwell.config.member import check_privacy_settings
-from meshwell.config.member_edits import update_member_file
+from meshwell.config.member_edits import reinstate_restrictions, update_member_file
 from meshwell.core import LearnerSettings, LedgerRecord, copy_rows, decode_ledger_record
 from meshwell.core.start_marker import is_marker_ahead, write_start_marker
 from meshwell.core.store import create_restore_record
@@ -114,6 +114,7 @@ def restore_backup(
             copy_pin(backup_directory / LOG_DIRECTORY_NAME, staging_directory)
             if epsilon_cap != config.epsilon_cap:
                 update_member_file(config_path, {"epsilon_cap": epsilon_cap})
+            warnings += reinstate_restrictions(config_path)
             replaced_directory = _preserve_files(data_directory)
             _install_files(staging_directory, data_directory)
         if markers is None:

@@ -20,9 +20,17 @@ from meshwell.config.member import (
     FEED_SHARE_DELAYS_S,
     select_share_delays,
 )
+from meshwell.config.member_edits import reinstate_restrictions
+from meshwell.config.restrictions import (
+    Restrictions,
+    list_restriction_paths,
+    save_restrictions,
+)
 from meshwell.features import DEFAULT_FEATURES
 from meshwell.features.column_policy import DECISION_ADVICE
+from meshwell.paths import is_present
 from meshwell.privacy import DEFAULT_DELTA
+from meshwell.storage import LEDGER_FORMAT
 
 FEED_CHOICE = click.Choice(list(FEED_SHARE_DELAYS_S), case_sensitive=False)
 
@@ -138,17 +146,34 @@ def command(
         start_marker_path=str(start_marker_path.absolute()) if start_marker_path else None,
         api_hosts=api_hosts,
     )
+    _continue_data_directory(directory / MEMBER_FILE_NAME)
     click.echo(f"Member file (private): {directory / MEMBER_FILE_NAME}")
     click.echo(f"Card (public):         {get_card_path(directory, member_id)}")
-    if certificate_path := load_member_config(directory / MEMBER_FILE_NAME).api_certificate_path:
+    config = load_member_config(directory / MEMBER_FILE_NAME)
+    if certificate_path := config.api_certificate_path:
         click.echo(f"API certificate:       {certificate_path}")
     click.echo(f"Key id:                {compute_key_id(card.certificates[0])}")
+    shared_names = [name for name in DEFAULT_FEATURES.column_names if name not in config.columns]
     click.echo(
-        f"Shared columns:        {', '.join(DEFAULT_FEATURES.column_names)}\n"
+        f"Shared columns:        {', '.join(shared_names)}\n"
         "Any other column needs a decision, and `meshwell alliance apply` lists those; "
         f"{DECISION_ADVICE}."
     )
     click.echo("Next: exchange cards with the other members and run `meshwell alliance build`.")
+
+
+def _continue_data_directory(config_path: Path) -> None:
+    """After a lost key, the data directory has rows to which the earlier restrictions apply."""
+    config = load_member_config(config_path)
+    if not is_present(config.data_directory / LEDGER_FORMAT.file_name):
+        return
+    if any(map(is_present, paths := list_restriction_paths(config_path, config))):
+        for message in reinstate_restrictions(config_path):
+            click.echo(f"Note: {message}.")
+    else:  # Releases up to 0.6.0 stored none. No row is shared without its label.
+        save_restrictions(Restrictions(frozenset([DEFAULT_FEATURES.label_column])), paths[0])
+        click.echo('No row is shared until you repeat your [columns], with is_fraud = "shared".')
+    click.echo("Copy [local_features] from your earlier member file, to keep the card history.")
 
 
 def _select_feed(feed: str | None, row_description: str, default_feed: str) -> str:

@@ -34,7 +34,9 @@ def command(directory: Path, config_path: Path, epsilon: float | None) -> None:
     if result.replaced_directory:
         click.echo(f"The previous logs are in {result.replaced_directory}.")
     click.echo(f"The cap is epsilon {load_member_config(config_path).epsilon_cap:g}.")
-    click.echo("If the member file is from the backup, repeat later blocks, tokens and delays.")
+    click.echo(
+        "If the member file is from the backup, repeat later [columns], blocks, tokens and delays."
+    )
     click.echo("Next: start the learner, and let producers resend.")
 
 

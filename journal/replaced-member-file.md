@@ -1,0 +1,27 @@
+# A new member file shared a local column
+
+**Found by** an independent tester.
+
+**Symptom.** A member declared `distance_km` local, and followed the manual's steps for a lost key. Its 30,000 waiting rows were then
+shared with that column: a neighbor's snapshot had a logit gap of 2.0 for it. An appended column with a default name was shared without
+any decision, and so was a label column with a default feature's name.
+
+**Cause.** `[columns]` existed only in the member file, and a missing line meant "shared" for the default names, in any role.
+
+**Fix.** A default applies only to a founding feature column, and to `is_fraud` as the label. The learner keeps its local columns, blocks and
+declined kinds of change in its data directory and beside its start marker (`config/restrictions.py`).
+
+| What replaces the file | Result |
+| --- | --- |
+| Any file without the line | The column stays local, and `settings_error` says so. A backup gets the line. |
+| `init` on an existing data directory | The new file gets all three. If a release up to 0.6.0 wrote the directory, no row is shared until the operator decides. |
+| The backup's file, then `restore` | The file gets all three, also over an older `"shared"`. |
+
+A command that replaces only the key was the alternative. It would not help a member that lost the file with the key.
+`card_key` is not copied: beside the hashes, it would undo them. `init` and the manual tell the operator to copy it.
+
+**Cost.** Two small files per change of these settings. Deleting a `"local"` line no longer shares the column.
+
+**Limit.** An older file that says `"shared"` and is copied into place without `restore` looks the same as an edit.
+
+**Test.** `tests/config/test_restrictions.py`.
