@@ -47,6 +47,7 @@ SPECS = {
             Field(("open",), 5),
             Field(("closed", "open"), 77),
             Field(("closed",), 4, codes=(("online", 90), "yes"), refinement=1),
+            Field(("closed",), 3, codes=("unknown",), refinement=2),
             Field(("open",), 5, codes=("match", ("M", 7), 10**17), refinement=1),
         ),
         version=2,

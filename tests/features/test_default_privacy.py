@@ -98,7 +98,7 @@ def test_unknown_column_is_refused_at_a_start_and_a_reload(tmp_path, name, neare
     assert finding.severity is Severity.FAILURE and expected_text in finding.message
     result = CliRunner().invoke(root_command, ["run", "--config", str(config_path)])
     assert isinstance(result.exception, ConfigError) and expected_text in str(result.exception)
-    update_member_file(config_path, {"columns": {"mcc": "local"}})
+    update_member_file(config_path, {"columns": {"hour": "shared", "mcc": "local"}})
     assert watcher.poll_files() == [] and watcher.is_current
 
 

@@ -8,7 +8,7 @@ import pytest
 
 from meshwell.config import load_member_config
 from meshwell.operations import BackupError, encrypted_backup, restore_backup
-from meshwell.operations.backup import verify_backup
+from meshwell.operations.backup import stage_output, verify_backup
 from meshwell.operations.encrypted_backup import create_encrypted_backup, decrypt_backup
 from tests.cli.members import MESHWELL, run_meshwell
 from tests.operations.ledgers import append_batches
@@ -130,3 +130,19 @@ def test_failed_last_write_fails_the_backup(config_path, archive_path, identity,
     )
     assert (result.returncode, "File too large" in result.stderr) == (1, True), result.stderr
     assert list(path.parent.iterdir()) == [archive_path]
+
+
+@pytest.mark.parametrize("is_first_file", [True, False])
+@pytest.mark.parametrize("is_second_file", [True, False])
+def test_output_never_replaces_one_that_appeared_meanwhile(tmp_path, is_first_file, is_second_file):
+    def get_content_path(path, is_file):
+        (content_path := path if is_file else path / "content").parent.mkdir(exist_ok=True)
+        return content_path
+
+    path = tmp_path / "backup"
+    with pytest.raises(BackupError, match="already exists"), stage_output(path) as second_path:
+        get_content_path(second_path, is_second_file).write_text("second")
+        with stage_output(path) as first_path:
+            get_content_path(first_path, is_first_file).write_text("first")
+    assert get_content_path(path, is_first_file).read_text() == "first"
+    assert list(tmp_path.iterdir()) == [path]

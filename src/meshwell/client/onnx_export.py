@@ -17,7 +17,7 @@ from meshwell.config.files import PUBLIC_MODE, SECRET_MODE, write_file
 from meshwell.features import DecimalMark, FeatureSpec, create_column_rules
 from meshwell.features.categories import IntegerRule
 from meshwell.features.rules import FIRST_DECLARED_CODE, MISSING_CODE, ColumnRule, NumberRule
-from meshwell.features.schema import index_refinement
+from meshwell.features.schema import index_refinement, map_earlier_codes
 from meshwell.features.scores import MAX_LOGIT, ScoringModel
 from meshwell.features.spec import HASH_STRIDE, Field
 from meshwell.features.spelling import RESERVED_WORDS
@@ -125,7 +125,12 @@ class _Graph:
     def _add_index(self, spec: FeatureSpec, field: Field, codes: dict[str, str]) -> str:
         if field.refinement:
             return self._add_lookup(codes[field.columns[0]], index_refinement(spec, field), 0)
-        size = field.parameter_count
+        size, codes = field.parameter_count, dict(codes)
+        for name in field.columns:
+            for new, old in map_earlier_codes(spec, name).items():
+                codes[name] = self._add_node(
+                    "Where", self._add_node("Equal", codes[name], new), old, codes[name]
+                )
         if field.is_hashed:
             code = self._add_constant(np.array(0))
             for name in field.columns:

@@ -1,8 +1,9 @@
 """Creates a new member's directory: key, tokens, member file and signed card."""
 
+import contextlib
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -28,6 +29,7 @@ from meshwell.config.member_edits import save_member_file
 from meshwell.config.validation import ConfigError, check_host, is_loopback_host, parse_address
 from meshwell.paths import is_present
 from meshwell.privacy import DEFAULT_DELTA, calibrate_noise_multiplier
+from meshwell.storage import LocalFileSystem
 
 MEMBER_FILE_TEMPLATE = """\
 # Private: this file contains the API tokens. Relative paths start at its directory.
@@ -122,45 +124,56 @@ def create_member(
     check_listen_addresses(peer_listen_address, api_listen_address)
     for host in api_hosts:
         check_host("api_host", host)
-    config_path = directory / MEMBER_FILE_NAME
-    if is_present(config_path):
-        raise ConfigError(f"{config_path} already exists; a new member needs another directory")
+    with _reserve_directory(directory) as config_path:
+        card = sign_card(card, [generate_key_files(directory)])
+        save_card(card, get_card_path(directory, member_id))
+        key_path, certificate_path = get_key_paths(directory, card.certificates[0])
+        values: dict[str, str | float] = {
+            "format": MEMBER_FORMAT,
+            "member_id": member_id,
+            "epsilon_cap": float(epsilon_cap),
+            "delta": float(delta),
+            "peer_listen_address": peer_listen_address,
+            "api_listen_address": api_listen_address,
+            "alliance_path": str(alliance_path.absolute()) if alliance_path else "alliance.json",
+            "data_directory": str(data_directory.absolute()) if data_directory else "data",
+            "key_path": key_path.name,
+            "certificate_path": certificate_path.name,
+        }
+        optional_values: dict[str, object] = {"is_test_member": True} if is_test_member else {}
+        if start_marker_path:
+            optional_values["start_marker_path"] = start_marker_path
+        if not has_late_reports:
+            optional_values["has_late_reports"] = False
+        if has_synthetic_rows:
+            optional_values["has_synthetic_rows"] = True
+        if api_hosts or not is_loopback_host(parse_address(api_listen_address)[0]):
+            hosts = (*api_hosts, *(parse_address(card.address)[:1] if card.address else ()))
+            optional_values |= generate_api_certificate(directory, api_listen_address, hosts)
+        tokens = {scope: secrets.token_hex(24) for scope in ("ingest", "score", "monitor")}
+        comment_marker = "# " if noise_multiplier is None else ""
+        text = MEMBER_FILE_TEMPLATE.format(
+            **{key: tomlkit.item(value).as_string() for key, value in values.items()},
+            noise_multiplier_line=f"{comment_marker}noise_multiplier = {card.noise_multiplier}",
+            optional_lines=tomlkit.dumps(optional_values),
+            share_delays=tomlkit.dumps(msgspec.structs.asdict(share_delay_s)),
+            tokens=tomlkit.dumps(tokens),
+        )
+        if has_local_features:
+            text += LOCAL_FEATURES_TEMPLATE.format(card_key=secrets.token_hex(32))
+        save_member_file(config_path, text)  # Last, so that an interrupted call can be repeated.
+        return card
+
+
+@contextlib.contextmanager
+def _reserve_directory(directory: Path) -> Iterator[Path]:
+    """Yield the path of the member file, which no concurrent call can create meanwhile."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    card = sign_card(card, [generate_key_files(directory)])
-    save_card(card, get_card_path(directory, member_id))
-    key_path, certificate_path = get_key_paths(directory, card.certificates[0])
-    values: dict[str, str | float] = {
-        "format": MEMBER_FORMAT,
-        "member_id": member_id,
-        "epsilon_cap": float(epsilon_cap),
-        "delta": float(delta),
-        "peer_listen_address": peer_listen_address,
-        "api_listen_address": api_listen_address,
-        "alliance_path": str(alliance_path.absolute()) if alliance_path else "alliance.json",
-        "data_directory": str(data_directory.absolute()) if data_directory else "data",
-        "key_path": key_path.name,
-        "certificate_path": certificate_path.name,
-    }
-    optional_values: dict[str, object] = {"is_test_member": True} if is_test_member else {}
-    if start_marker_path:
-        optional_values["start_marker_path"] = start_marker_path
-    if not has_late_reports:
-        optional_values["has_late_reports"] = False
-    if has_synthetic_rows:
-        optional_values["has_synthetic_rows"] = True
-    if api_hosts or not is_loopback_host(parse_address(api_listen_address)[0]):
-        hosts = (*api_hosts, *(parse_address(card.address)[:1] if card.address else ()))
-        optional_values |= generate_api_certificate(directory, api_listen_address, hosts)
-    tokens = {scope: secrets.token_hex(24) for scope in ("ingest", "score", "monitor")}
-    comment_marker = "# " if noise_multiplier is None else ""
-    text = MEMBER_FILE_TEMPLATE.format(
-        **{key: tomlkit.item(value).as_string() for key, value in values.items()},
-        noise_multiplier_line=f"{comment_marker}noise_multiplier = {card.noise_multiplier}",
-        optional_lines=tomlkit.dumps(optional_values),
-        share_delays=tomlkit.dumps(msgspec.structs.asdict(share_delay_s)),
-        tokens=tomlkit.dumps(tokens),
-    )
-    if has_local_features:
-        text += LOCAL_FEATURES_TEMPLATE.format(card_key=secrets.token_hex(32))
-    save_member_file(config_path, text)  # Last, so that an interrupted call can be repeated.
-    return card
+    try:
+        lock = LocalFileSystem().acquire_lock(directory)
+    except BlockingIOError:
+        raise ConfigError(f"{directory} is in use; a new member needs another directory") from None
+    with contextlib.closing(lock):
+        if is_present(config_path := directory / MEMBER_FILE_NAME):
+            raise ConfigError(f"{config_path} already exists; a new member needs another directory")
+        yield config_path

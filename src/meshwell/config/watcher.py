@@ -137,11 +137,11 @@ class ConfigWatcher:
             self._errors.append(str(error))
             is_current = False
         try:  # Another file's failure must not keep a replaced token valid.
-            self.tokens = self.config.tokens.load_tokens()
-        except ConfigError as error:
-            self._errors.append(str(error))
-            is_current = False
-        return is_current
+            self.tokens, errors = self.config.tokens.reload_tokens(self.tokens)
+        except ConfigError as error:  # of their first use
+            errors = [str(error)]
+        self._errors += errors
+        return is_current and not errors
 
     def _switch_alliance(self, config: MemberConfig, alliance: Alliance, is_current: bool) -> None:
         """A pending version cannot delay a revocation: its withdrawals apply as blocks."""

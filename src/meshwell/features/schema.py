@@ -4,7 +4,7 @@ import contextlib
 import copy
 import functools
 from array import array
-from collections.abc import Collection, Container, Generator, Iterator, Sequence
+from collections.abc import Collection, Container, Generator, Sequence
 from itertools import accumulate, chain
 from typing import cast
 
@@ -78,22 +78,28 @@ def index_refinement(spec: FeatureSpec, field: Field) -> dict[int, int]:
             raise FeatureSpecError(f"code {value!r} of {field.name!r}: {error}") from None
         if indexes.setdefault(code, 1 + index) != 1 + index:
             raise FeatureSpecError(f"code {value!r} of {field.name!r} is a spelling of another")
-    for later in spec.fields[spec.fields.index(field) + 1 :]:
-        if later.columns == field.columns:
-            indexes |= {new: indexes.get(old, 0) for new, old in _list_earlier_codes(spec, later)}
+    earlier_codes = map_earlier_codes(spec, field.columns[0], field.refinement)
+    indexes |= {new: indexes.get(old, 0) for new, old in earlier_codes.items()}
     return dict(sorted(indexes.items()))
 
 
-def _list_earlier_codes(spec: FeatureSpec, field: Field) -> Iterator[tuple[int, int]]:
-    """Yield the new and the earlier code of each value that was valid before the refinement."""
-    name, earlier_fields = field.columns[0], spec.fields[: spec.fields.index(field)]
-    earlier_spec = FeatureSpec(spec.label_column, earlier_fields, version=spec.version)
-    rules = _create_feature_rule(spec, name), _create_feature_rule(earlier_spec, name)
-    for value in field.index_codes():
-        with contextlib.suppress(ValueError):
-            new, old = (x.compute_code(x.parse_value(value, DecimalMark.POINT)) for x in rules)
-            if new != old:  # A closed list takes a word such as "unknown" as missing.
-                yield new, old
+def map_earlier_codes(spec: FeatureSpec, name: str, refinement: int = 0) -> dict[int, int]:
+    """Map the codes that refinements after `refinement` gave to valid values to their earlier ones.
+
+    A closed list takes a word such as "unknown" as missing, until it is appended as a code.
+    """
+    codes: dict[int, int] = {}
+    for index, field in enumerate(spec.fields):
+        if field.columns == (name,) and field.refinement > refinement:
+            earlier_spec = FeatureSpec(spec.label_column, spec.fields[:index], (), spec.version)
+            rules = _create_feature_rule(spec, name), _create_feature_rule(earlier_spec, name)
+            for value in field.index_codes():
+                with contextlib.suppress(ValueError):
+                    new, old = (
+                        x.compute_code(x.parse_value(value, DecimalMark.POINT)) for x in rules
+                    )
+                    codes[new] = codes.get(old, old)
+    return {new: old for new, old in codes.items() if new != old}
 
 
 def _create_category_rule(
@@ -231,10 +237,9 @@ class RowSchema:
             if field.refinement and (table := [*index_refinement(spec, field).items()])
         ]
         self._earlier_codes = [
-            (feature_names.index(field.columns[0]), *pair)
-            for field in reversed(fields)
-            if field.refinement
-            for pair in _list_earlier_codes(spec, field)
+            (index, *pair)
+            for index, name in enumerate(feature_names)
+            for pair in map_earlier_codes(spec, name).items()
         ]
         self._known_keys = list_standard_keys(spec).union(self.column_names)
         self.invalid_rows: dict[str, list[int]] | None = None

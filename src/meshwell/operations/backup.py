@@ -8,7 +8,7 @@ import hashlib
 import os
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import Annotated
 
@@ -50,7 +50,7 @@ from meshwell.operations.data_checks import (
     salvage_start_marker,
     verify_ledger,
 )
-from meshwell.paths import is_present
+from meshwell.paths import is_directory, is_present, reserve_path
 from meshwell.storage import (
     BATCH_LOG_FORMAT,
     LEDGER_FORMAT,
@@ -175,15 +175,20 @@ def create_backup(
 @contextmanager
 def stage_output(path: Path) -> Iterator[Path]:
     """Yield a path in a private directory, and rename it to `path` unless the block raises."""
+    conflict = BackupError(f"{path} already exists; each backup needs a new directory or file")
     if is_present(path):
-        raise BackupError(f"{path} already exists; each backup needs a new directory or file")
+        raise conflict
     parent = path.absolute().parent
     parent.mkdir(parents=True, exist_ok=True)
     if not os.access(parent, os.W_OK):
         raise BackupError(f"cannot create {path}: {parent} is not writable")
     with create_staging_directory(parent, STAGING_PREFIX) as temporary_directory:
-        yield temporary_directory / "backup"
-        os.rename(temporary_directory / "backup", path)
+        yield (staged_path := temporary_directory / "backup")
+        try:  # A directory replaces only an empty one, but a file would replace another backup.
+            with nullcontext() if is_directory(staged_path) else reserve_path(path):
+                os.rename(staged_path, path)
+        except OSError as error:
+            raise (conflict if is_present(path) else error) from None
     FILE_SYSTEM.sync_directory(parent)
 
 

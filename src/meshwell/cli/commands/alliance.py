@@ -1,7 +1,9 @@
 """`meshwell alliance`: build, compare and install alliance files."""
 
+import contextlib
 import datetime
 import re
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -32,7 +34,7 @@ from meshwell.config.validation import convert_document, prefix_errors
 from meshwell.features import check_cardholder_columns, load_feature_spec
 from meshwell.learning import ScheduleSettings
 from meshwell.learning.schedule import DEFAULT_LABEL_DELAY_S
-from meshwell.paths import is_present
+from meshwell.paths import is_present, reserve_path
 
 DEFAULTS = ScheduleSettings()
 TIME = click.DateTime(["%Y-%m-%dT%H:%M:%S%z", "%Y-%m-%dT%H:%M%z"])
@@ -54,6 +56,17 @@ def refuse_existing_file(context: click.Context, option: click.Parameter, path: 
     if is_present(path):  # It may be the file that a learner runs, a card or a key.
         raise ConfigError(f"{path} already exists; choose another --output")
     return path
+
+
+@contextlib.contextmanager
+def reserve_output(path: Path) -> Iterator[None]:
+    """Another command may have created `path` since `refuse_existing_file`."""
+    with contextlib.ExitStack() as stack:
+        try:
+            stack.enter_context(reserve_path(path))
+        except OSError as error:
+            raise ConfigError(f"{path}: cannot write: {error.strerror}") from None
+        yield
 
 
 output_option = click.option(
@@ -183,7 +196,8 @@ def build_file(
             revoked_ids=revoke,
             new_key_member_ids=new_key_member_ids,
         )
-    save_alliance(alliance, output)
+    with reserve_output(output):
+        save_alliance(alliance, output)
     print_changes(current, alliance)
 
 
@@ -258,7 +272,8 @@ def apply_file(
 @output_option
 def create_approver_key(output: Path) -> None:
     """Write an approver's private key, and print its public key."""
-    save_private_key(private_key := Ed25519PrivateKey.generate(), output)
+    with reserve_output(output):
+        save_private_key(private_key := Ed25519PrivateKey.generate(), output)
     click.echo(private_key.public_key().public_bytes_raw().hex())
 
 
@@ -289,7 +304,8 @@ def sign_file(
         check_key_continuity(base, proposed, new_key_member_ids)
     if fingerprint is None:
         click.confirm("Approve these changes for all members?", abort=True)
-    write_file(output, sign_update(bases, proposed, key_path).encode_line(), PUBLIC_MODE)
+    with reserve_output(output):
+        write_file(output, sign_update(bases, proposed, key_path).encode_line(), PUBLIC_MODE)
 
 
 @command.command("publish")
@@ -305,7 +321,8 @@ def publish_files(update_paths: tuple[Path, ...], config_path: Path) -> None:
 @output_option
 def export_file(config_path: Path, output: Path) -> None:
     """Write the newest version that your learner has verified, also one that it has not applied."""
-    save_alliance(alliance := ConfigWatcher(config_path).newest_alliance, output)
+    with reserve_output(output):
+        save_alliance(alliance := ConfigWatcher(config_path).newest_alliance, output)
     click.echo(f"version {alliance.version}, fingerprint {alliance.compute_fingerprint()}")
 
 
