@@ -1,7 +1,6 @@
 """A scoring replica. It has a learner's model and the score token, and no rows, ledger or key."""
 
 import asyncio
-import os
 import secrets
 import signal
 import socket
@@ -18,10 +17,9 @@ import numpy as np
 import uvloop
 
 from meshwell.client import Client
-from meshwell.client.scorer import ExportedModel, load_model, save_snapshot
+from meshwell.client.scorer import ExportedModel, load_model, save_snapshot, select_encoder
 from meshwell.config import ConfigError, Tokens
 from meshwell.errors import MeshwellError
-from meshwell.features import RowEncoder
 from meshwell.node.daemon import GIL_SWITCH_INTERVAL_S, MAINTENANCE_INTERVAL_S
 from meshwell.node.event_log import EventLog
 from meshwell.node.http_messages import (
@@ -40,6 +38,7 @@ from meshwell.paths import is_present
 
 POLL_INTERVAL_S, REQUEST_TIMEOUT_S = 1.0, 5.0
 FEATURES_INTERVAL_S = 10.0  # Their hash omits the optional columns, which a version can change.
+SAVE_INTERVAL_S = 30.0  # of an unchanged model, whose age a restart overstates by up to this
 
 
 def _create_tokens(score_token: str) -> Tokens:
@@ -47,8 +46,6 @@ def _create_tokens(score_token: str) -> Tokens:
 
 
 class Replica:
-    """The modification time of the model's file is when the learner last had that model."""
-
     def __init__(
         self,
         create_client: Callable[[str], Client],
@@ -62,12 +59,13 @@ class Replica:
         self._token = self._client_token = read_token()
         self._client, self._path, self._max_age_s = create_client(self._token), path, max_age_s
         self._unused_keys, self._log = unused_keys, EventLog("replica")
-        self._state: tuple[ExportedModel, float] | None = None  # with that Unix time
-        self._saved_id, self._error = "", "the learner has not answered yet"
+        self._model: ExportedModel | None = None
+        self._saved_model: ExportedModel | None = None
+        self._error = "the learner has not answered yet"
         self._features_time_s = -FEATURES_INTERVAL_S  # monotonic
         try:
             if is_present(path):
-                self._state = load_model(path, unused_keys), path.stat().st_mtime
+                self._model = load_model(path, unused_keys)
         except ConfigError as error:
             self._log.write_event("error", "model_file_ignored", cause=str(error))
 
@@ -109,10 +107,9 @@ class Replica:
 
     def _get_model(self) -> tuple[ExportedModel, float]:
         """Return the model and its age."""
-        if self._state is None:
+        if (model := self._model) is None:
             raise HttpError(503, "not_ready", "the replica has no model yet; see its log")
-        model, time_s = self._state
-        return model, max(0.0, time.time() - time_s)
+        return model, max(0.0, time.time() - model.time_s)
 
     def _score_rows(self, request: Request, respond: Responder) -> Job:
         model, age_s = self._get_model()
@@ -153,21 +150,27 @@ class Replica:
             self._client.close()
             self._client, self._client_token = self._create_client(token), token
         request_time_s, snapshot = time.time(), self._client.get_local_model(self._max_age_s)
-        if self._state and not snapshot.round:  # a pin at a learner that has no round
-            snapshot = msgspec.structs.replace(snapshot, round=self._state[0].round)
-        encoder = self._state and self._state[0].encoder
-        is_due = time.monotonic() >= self._features_time_s + FEATURES_INTERVAL_S
-        if not encoder or is_due or encoder.spec.compute_hash() != snapshot.feature_spec_hash:
-            spec, self._features_time_s = self._client.get_features(), time.monotonic()
-            if not encoder or encoder.spec != spec:
-                encoder, self._saved_id = RowEncoder(spec, unused_keys=self._unused_keys), ""
+        spec, now_s = self._model and self._model.encoder.spec, time.monotonic()
+        is_due = now_s >= self._features_time_s + FEATURES_INTERVAL_S
+        if not spec or is_due or spec.compute_hash() != snapshot.feature_spec_hash:
+            spec, self._features_time_s = self._client.get_features(), now_s
+        keys = *self._unused_keys, *snapshot.unused_keys
         model = ExportedModel(
-            snapshot.round, snapshot.parameters, encoder, snapshot.omits_local_features
+            snapshot.round or (self._model.round if self._model else 0),  # 0 marks a pin.
+            snapshot.parameters,
+            select_encoder(spec, keys, self._model),
+            snapshot.omits_local_features,
+            keys,
+            request_time_s - snapshot.age_s,
         )
         if model.id != snapshot.model_id:
             raise MeshwellError("the learner's model does not match its model_id")
-        self._state = model, (time_s := request_time_s - snapshot.age_s)
-        if model.id != self._saved_id or not is_present(self._path):
-            save_snapshot(snapshot, encoder.spec, self._path, is_local=True)
-            self._saved_id = model.id
-        os.utime(self._path, (time_s, time_s))
+        self._model, saved = model, self._saved_model
+        if (
+            not (saved and is_present(self._path))
+            or (saved.id, saved.encoder) != (model.id, model.encoder)
+            or abs(model.time_s - saved.time_s) > SAVE_INTERVAL_S
+        ):
+            snapshot = msgspec.structs.replace(snapshot, age_s=time.time() - model.time_s)
+            save_snapshot(snapshot, spec, self._path, is_local=True)
+            self._saved_model = model

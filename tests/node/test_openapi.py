@@ -143,3 +143,8 @@ def test_node_example_scores_at_the_second_server(member, tmp_path):
     expected = send_request(member, "POST", target, member.tokens.score, rows_path.read_bytes())
     probabilities = scores.get("base_probabilities", scores["probabilities"])
     assert probabilities == expected.decode_json()["probabilities"]
+
+
+def test_document_has_no_boolean_schema_for_items(document):
+    """Some client generators refuse those."""
+    assert "prefixItems" in (text := json.dumps(document)) and '"items": false' not in text

@@ -2,6 +2,9 @@
 
 import contextlib
 import json
+import random
+import shutil
+import subprocess
 import time
 
 import pytest
@@ -15,11 +18,13 @@ from meshwell.client.scorer import load_model
 from meshwell.config import ConfigError, load_alliance, load_member_config
 from meshwell.config.application import install_alliance
 from meshwell.config.building import build_next_version
+from meshwell.config.member_edits import update_member_file
 from meshwell.config.model_changes import plan_change
 from meshwell.core import LearnerSettings, LearnerStore
-from meshwell.features import Field
+from meshwell.features import Field, InvalidInputError
 from meshwell.storage import LocalFileSystem
 from meshwell_testbed.cluster.ports import PortReservation
+from tests.cli.members import MESHWELL
 from tests.node.support import generate_columns, generate_rows, run_cluster
 from tests.waiting import wait_until
 
@@ -30,6 +35,16 @@ ROWS = generate_rows(20)
 def port():
     with contextlib.closing(PortReservation()) as reservation:
         yield reservation.allocate_ports(1)[0]
+
+
+@contextlib.contextmanager
+def run_export(member, path):
+    options = "--model", "local", "--interval", "0.5", "--config", member.config
+    with subprocess.Popen([*MESHWELL, "snapshot", "export", path, *options]) as process:
+        try:
+            yield
+        finally:
+            process.kill()
 
 
 def test_every_score_is_answered_and_reproduced_while_processes_are_killed(tmp_path):
@@ -60,6 +75,7 @@ def test_replica_follows_pins_and_reports_its_age_across_outages(tmp_path, port)
         kill_time_s = time.time()
         replica.process.terminate()
         assert replica.process.wait() == 0
+        shutil.copy(path, path.with_suffix(".copy")).replace(path)  # with a new modification time
         replica.start()
         outage_s, scores = time.time() - kill_time_s, replica.client.score(ROWS)
         assert (scores.model_id, scores.probabilities) == (pinned.model_id, pinned.probabilities)
@@ -104,11 +120,13 @@ def test_replaced_token_file_applies_to_the_replica_and_to_its_requests(tmp_path
             ReplicaProcess(
                 member, path, port, "--max-age=1", token_setting=f"file:{token_path}"
             ) as replica,
+            run_export(member, export_path := tmp_path / "export.json"),
             Client(replica.url, score_token=new_token) as client,
             member.create_client() as learner,
         ):
             replica.start()
             first_id = replica.client.score(ROWS).model_id
+            wait_until(export_path.exists)
             settings = member.config.read_text()
             member.config.write_text(settings.replace(member.tokens.score, new_token))
             token_path.write_text(new_token)
@@ -124,6 +142,7 @@ def test_replaced_token_file_applies_to_the_replica_and_to_its_requests(tmp_path
             wait_until(is_learner_reloaded)
             learner.put_batch("feed", 0, generate_rows(3_000), local_only=True)
             wait_until(lambda: client.score(ROWS).model_id != first_id)
+            wait_until(lambda: Scorer(export_path).model_id == client.score(ROWS).model_id)
 
 
 def test_replica_follows_a_pin_while_a_restored_learner_has_no_round(tmp_path, port):
@@ -132,12 +151,15 @@ def test_replica_follows_a_pin_while_a_restored_learner_has_no_round(tmp_path, p
         run_cluster(tmp_path / "cluster", 2) as cluster,
         (member := cluster.members[0]).create_client() as learner,
         ReplicaProcess(member, path, port, "--max-age=1") as replica,
+        run_export(member, export_path := tmp_path / "export.json"),
     ):
         learner.put_batch("feed", 0, generate_rows(3_000), local_only=True)
         pinned_id = learner.get_local_model(max_age_s=0).model_id
         learner.put_batch("feed", 1, generate_rows(3_000, seed=1), local_only=True)
         replica.start()
         wait_until(lambda: Scorer(path).model_id != pinned_id)
+        wait_until(lambda: Scorer(export_path).model_id != pinned_id, 120, (ConfigError,))
+        scorer = Scorer(export_path)
         cluster.kill()
         config = load_member_config(member.config)
         with contextlib.closing(LearnerStore(LocalFileSystem(), config.data_directory)) as store:
@@ -149,6 +171,7 @@ def test_replica_follows_a_pin_while_a_restored_learner_has_no_round(tmp_path, p
         learner.pin_model(pinned_id)
         wait_until(lambda: Scorer(path).model_id == pinned_id)
         assert replica.client.score(ROWS).model_id == pinned_id
+        wait_until(lambda: scorer.model_id == pinned_id)
 
 
 def is_answering(client):
@@ -185,3 +208,40 @@ def test_replica_follows_a_change_of_the_features(tmp_path, port, new_fields):
         wait_until(
             lambda: load_model(tmp_path / "model.json", ()).encoder.spec == proposed.features
         )
+
+
+@pytest.mark.filterwarnings("ignore:.*without card history")
+def test_learner_replica_and_scorer_give_equal_scores_or_refusals(tmp_path, port):
+    def score_row(scorer, row, *arguments):
+        try:
+            return scorer([row], *arguments).probabilities
+        except (ApiError, InvalidInputError):
+            return None
+
+    rng, rows = random.Random(0), generate_rows(300)
+    extra_values = {"device_score": 0.5, "city": "a", "memo": "b", "card_id": "c", "unknown": 1}
+    for row in rows:
+        row.update(rng.sample(list(extra_values.items()), rng.randrange(3)))
+        for key in rng.sample(["amount", "merchant_id", "device_type", "mcc"], rng.randrange(3)):
+            del row[key]
+            row.update(rng.choice([{}, {}, *({key: x} for x in (None, "", "unknown", "#REF!"))]))
+    with run_cluster(tmp_path / "cluster", 1, []) as cluster:
+        columns = {"device_score": "number", "city": "category"}
+        settings = {"card_key": "a" * 64, "columns": columns}
+        member, path = cluster.members[0], tmp_path / "export.json"
+        update_member_file(member.config, {"unused_keys": ["memo"], "local_features": settings})
+        cluster.start()
+        cluster.wait_until_ready()
+        with (
+            member.create_client() as learner,
+            ReplicaProcess(member, tmp_path / "model.json", port) as replica,
+            run_export(member, path),
+        ):
+            learner.put_batch("feed", 0, generate_rows(3_000), local_only=True)
+            learner.pin_model(model_id := learner.get_local_model(0).model_id)
+            replica.start()
+            wait_until(lambda: Scorer(path).model_id == model_id, 120, (ConfigError,))
+            expected = [score_row(learner.score, row) for row in rows]
+            assert 30 < expected.count(None) < 200
+            for scorer in (replica.client.score, Scorer(path).score_with_id):
+                assert [score_row(scorer, row) for row in rows] == expected

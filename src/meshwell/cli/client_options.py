@@ -50,11 +50,14 @@ def get_api_url() -> str | None:
 
 
 def pass_client(
-    default_scope: str, select_scope: Callable[[dict[str, object]], str | None] = lambda _: None
+    default_scope: str,
+    select_scope: Callable[[dict[str, object]], str | None] = lambda _: None,
+    is_factory: bool = False,
 ) -> Callable[[Command], Command]:
     """Add --config, --api-url and --api-certificate, and pass the command a `client` instead.
 
-    `select_scope` may choose another scope from the command's options.
+    `select_scope` may choose another scope from the command's options. With `is_factory`, the
+    command gets `create_client`, which reads the tokens and the certificate again at each call.
     """
 
     def create_client(
@@ -82,7 +85,11 @@ def pass_client(
             config_path: Path, api_url: str | None, ca_path: Path | None, **options: object
         ) -> None:
             scope = select_scope(options) or default_scope
-            with create_client(scope, config_path, get_api_url(), ca_path) as client:
+            factory = functools.partial(create_client, scope, config_path, get_api_url(), ca_path)
+            if is_factory:
+                command(create_client=factory, **options)
+                return
+            with factory() as client:
                 command(client=client, **options)
 
         return run_command

@@ -100,6 +100,7 @@ class Snapshot(msgspec.Struct, frozen=True, eq=False):
     model_id: str = ""
     age_s: float = 0.0
     omits_local_features: bool = False  # The learner's own scores have a further term.
+    unused_keys: tuple[str, ...] = ()  # Of a local model: the learner's, and its local columns.
 
 
 class StoredModel(msgspec.Struct, frozen=True):

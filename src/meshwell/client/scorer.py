@@ -12,6 +12,7 @@ from typing import Annotated, Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from meshwell.arrays import Float64Array, IndexArray
 from meshwell.client.messages import Row, Scores, Snapshot
@@ -30,7 +31,8 @@ from meshwell.features.columns import convert_column
 from meshwell.features.scores import ScoringModel, add_values
 
 SNAPSHOT_FORMAT = "meshwell-snapshot/1"
-LOCAL_MODEL_FORMAT = "meshwell-private-local-model/1"
+LOCAL_MODEL_FORMAT = "meshwell-private-local-model/2"
+OLDER_LOCAL_MODEL_FORMAT = "meshwell-private-local-model/1"  # without `unused_keys` and `time_s`
 MAX_PARAMETER = float(np.finfo(np.float32).max)
 OMISSION_MESSAGE = (
     "has the local model without card history and local columns, which only the learner has: "
@@ -48,6 +50,8 @@ class SnapshotFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
     parameters: list[Annotated[float, msgspec.Meta(ge=-MAX_PARAMETER, le=MAX_PARAMETER)]]
     model_id: str = ""  # absent up to release 0.5.0
     omits_local_features: bool = False
+    unused_keys: tuple[str, ...] = ()  # of a local model, as in `Snapshot`
+    time_s: float | None = None  # the Unix time at which a local model was the learner's
 
     def __post_init__(self) -> None:
         if len(self.parameters) != self.features.parameter_count:
@@ -69,12 +73,14 @@ def save_snapshot(
     may copy from.
     """
     model_id = ScoringModel(snapshot.feature_spec_hash, snapshot.parameters).id
-    with guard_replacement(snapshot, spec, path, is_local, msgspec.json.decode):
+    time_s = time.time() - snapshot.age_s
+    with guard_replacement(snapshot, spec, path, is_local, msgspec.json.decode) as round_number:
         parameters = snapshot.parameters.tolist()
         content = SnapshotFile(
-            snapshot.round, spec, parameters, model_id, snapshot.omits_local_features
+            round_number, spec, parameters, model_id, snapshot.omits_local_features
         )
         if is_local:
+            content = replace(content, unused_keys=snapshot.unused_keys, time_s=time_s)
             write_json_file(path, content, LOCAL_MODEL_FORMAT, SECRET_MODE)
         else:
             write_json_file(path, content, SNAPSHOT_FORMAT)
@@ -87,8 +93,12 @@ def guard_replacement(
     path: Path,
     is_local: bool,
     decode_file: Callable[[bytes], object],
-) -> Iterator[None]:
-    """Lock `path`, and raise unless `snapshot` may replace it."""
+) -> Iterator[int]:
+    """Lock `path`, raise unless `snapshot` may replace it, and yield the round to write.
+
+    A learner without a round sends a pinned model with round 0, which takes the file's round.
+    """
+    round_number = snapshot.round
     if snapshot.feature_spec_hash != spec.compute_hash():
         raise ConfigError("the snapshot's feature specification differs from the given one")
     with contextlib.ExitStack() as stack:
@@ -100,8 +110,9 @@ def guard_replacement(
                     f"{path} holds the shared snapshot; use another file for the local model"
                 )
             header = msgspec.convert(decode_file(content), _SnapshotHeader, strict=False)
-            _check_round(path, snapshot.round, header.round)
-        yield
+            round_number = round_number or (header.round if is_local else 0)
+            _check_round(path, round_number, header.round)
+        yield round_number
 
 
 def _check_round(path: Path, new_round: int, current_round: int) -> None:
@@ -123,10 +134,14 @@ class ExportedModel(ScoringModel):
         parameters: Float64Array,
         encoder: RowEncoder,
         omits_local_features: bool,
+        unused_keys: tuple[str, ...],
+        time_s: float,
     ) -> None:
+        """The last two are as in `SnapshotFile`."""
         super().__init__(encoder.spec.compute_hash(), parameters)
         self.round, self.encoder = round_number, encoder
         self.omits_local_features = omits_local_features
+        self.unused_keys, self.time_s = unused_keys, time_s
 
     def encode_batch(self, batch: Sequence[Row] | Mapping[str, Any]) -> IndexArray:
         if isinstance(batch, Mapping):
@@ -134,15 +149,28 @@ class ExportedModel(ScoringModel):
         return self.encoder.encode_rows(batch, kind=None).indexes
 
 
+def select_encoder(
+    spec: FeatureSpec, unused_keys: tuple[str, ...], previous: ExportedModel | None
+) -> RowEncoder:
+    if previous and (previous.encoder.spec, previous.unused_keys) == (spec, unused_keys):
+        return previous.encoder
+    return RowEncoder(spec, unused_keys=unused_keys)
+
+
 def load_model(
-    path: Path, unused_keys: Collection[str], encoder: RowEncoder | None = None
+    path: Path, unused_keys: Collection[str], previous: ExportedModel | None = None
 ) -> ExportedModel:
-    """Read a file of `save_snapshot`. `encoder` is reused if it has the file's specification."""
-    content = read_json_file(path, SnapshotFile, SNAPSHOT_FORMAT, LOCAL_MODEL_FORMAT)
-    if encoder is None or encoder.spec != content.features:
-        encoder = RowEncoder(content.features, unused_keys=unused_keys)
+    """Read a file of `save_snapshot`. The encoder of `previous` is reused if it is equal."""
+    formats = SNAPSHOT_FORMAT, LOCAL_MODEL_FORMAT, OLDER_LOCAL_MODEL_FORMAT
+    content = read_json_file(path, SnapshotFile, *formats)
+    keys = *unused_keys, *content.unused_keys
     model = ExportedModel(
-        content.round, np.array(content.parameters), encoder, content.omits_local_features
+        content.round,
+        np.array(content.parameters),
+        select_encoder(content.features, keys, previous),
+        content.omits_local_features,
+        keys,
+        content.time_s or path.stat().st_mtime,
     )
     if content.model_id not in ("", model.id):
         raise ConfigError(f"{path}: the features or parameters do not match model_id")
@@ -157,7 +185,8 @@ class Scorer:
     It never contacts a learner. At most once per `reload_interval_s`, a call checks whether the
     file was replaced and loads it. If the new file is missing, invalid or older, the scorer logs a
     warning and keeps its model. An invalid row raises `meshwell.features.InvalidInputError`.
-    A row that omits a feature may have no unknown key other than `unused_keys`.
+    A row that omits a feature may have no unknown key other than `unused_keys`. The file of a
+    local model adds the learner's own, and its local columns.
     """
 
     def __init__(
@@ -230,10 +259,10 @@ class Scorer:
         if file_stamp == self._file_stamp:
             return
         try:
-            model = load_model(self._path, self._unused_keys, self._model.encoder)
+            model = load_model(self._path, self._unused_keys, self._model)
             _check_round(self._path, model.round, self._model.round)
             self._model = model
-        except ConfigError as error:
+        except (ConfigError, OSError) as error:
             _logger.warning("keeping the snapshot of round %d: %s", self._model.round, error)
             if isinstance(error, UnreadableFileError) and file_stamp is not None:
                 return  # The next check reads it again.

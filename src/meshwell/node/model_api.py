@@ -49,7 +49,10 @@ class ModelApi:
         models: ServedModels,
         encoder: RowEncoder,
         convert_error: Callable[[Exception], Response],
+        unused_keys: tuple[str, ...] = (),
     ) -> None:
+        """`unused_keys` are the keys that a row may have, and that an exported model ignores."""
+        self._unused_keys = unused_keys
         self._learner, self._models, self._encoder = learner, models, encoder
         self._spec_hash, self._convert_error = encoder.spec.compute_hash(), convert_error
         self._tasks: set[asyncio.Task[None]] = set()  # The event loop has only weak references.
@@ -168,6 +171,8 @@ class ModelApi:
             result["feature_spec_hash"] = self._spec_hash
             if name == "local" and self._learner.local_features.is_used:
                 result["omits_local_features"] = True
+            if name == "local" and self._unused_keys:
+                result["unused_keys"] = self._unused_keys
             if encoding == "base64":  # msgspec encodes bytes as base64.
                 result["parameters"] = model.parameters.tobytes()
             else:

@@ -1,5 +1,6 @@
 """`GET /openapi.json`: the routes supply paths and tokens, and `openapi.toml` the rest."""
 
+import json
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
@@ -19,7 +20,7 @@ def create_openapi_document(routes: Sequence[Route], response_types: Sequence[ty
     document = source["document"]
     paths: dict[str, dict[str, object]] = {}
     schemas = msgspec.json.schema_components(response_types, ref_template=_REFERENCE)[1]
-    document["components"]["schemas"] |= schemas
+    document["components"]["schemas"] |= json.loads(json.dumps(schemas), object_hook=_remove_items)
     for route in routes:
         operation = source["operations"][f"{route.method.decode()} {route.path}"]
         path_names = operation.pop("path_names", [])
@@ -41,6 +42,11 @@ def create_openapi_document(routes: Sequence[Route], response_types: Sequence[ty
         path = route.path.replace("*", "{{{}}}").format(*path_names)
         paths.setdefault(path, {})[route.method.decode().lower()] = operation
     return msgspec.json.encode(document | {"paths": paths})
+
+
+def _remove_items(schema: dict[str, Any]) -> dict[str, Any]:
+    """Client generators refuse a tuple's `"items": false`, which `maxItems` makes redundant."""
+    return {key: value for key, value in schema.items() if key != "items" or value is not False}
 
 
 def _describe_response(description: str, content_type: str, schema_name: str) -> dict[str, Any]:

@@ -34,7 +34,9 @@ from meshwell.replica import REQUEST_TIMEOUT_S, Replica
     default=30,
     help="Seconds after which a newer model is due. The learner's history stores each one.",
 )
-@click.option("--unused-key", "unused_keys", multiple=True, help="As unused_keys of the learner.")
+@click.option(
+    "--unused-key", "unused_keys", multiple=True, help="A key to ignore, beside the learner's."
+)
 def command(
     model_path: Path,
     api_url: str,

@@ -11,6 +11,7 @@ from meshwell.cli.options import FILE_PATH, FiniteRange
 from meshwell.client import ApiError, Client, Snapshot, TransportError
 from meshwell.client.calls import RETRYABLE_STATUSES
 from meshwell.client.scorer import OMISSION_MESSAGE, OlderSnapshotError, save_snapshot
+from meshwell.errors import MeshwellError
 from meshwell.features import FeatureSpec
 
 
@@ -21,7 +22,7 @@ def command() -> None:
 
 @command.command("export")
 @click.argument("output_path", metavar="[FILE]", type=FILE_PATH, required=False)
-@pass_client("monitor", lambda options: "score" if options["model"] == "local" else None)
+@pass_client("monitor", lambda options: "score" if options["model"] == "local" else None, True)
 @click.option(
     "--model",
     type=click.Choice(["snapshot", "local"]),
@@ -44,7 +45,11 @@ def command() -> None:
     help="Keep running and export every so many seconds, also across restarts of the learner.",
 )
 def export_snapshot(
-    output_path: Path | None, client: Client, model: str, file_format: str, interval_s: float | None
+    output_path: Path | None,
+    create_client: Callable[[], Client],
+    model: str,
+    file_format: str,
+    interval_s: float | None,
 ) -> None:
     """Write a model and the feature specification to FILE.
 
@@ -55,16 +60,21 @@ def export_snapshot(
     name = "private local model" if is_local else "snapshot"
     output_path = output_path or Path(name.replace(" ", "-") + f".{file_format}")
     save_model = save_snapshot if file_format == "json" else _import_onnx_export()
+    has_exported = False  # From then on, any error may be a change of a token or of the features.
     while True:
         try:
-            snapshot = (client.get_local_model if is_local else client.get_snapshot)(max_age_s=0)
-            save_model(snapshot, client.get_features(), output_path, is_local)
-        except (ApiError, TransportError, OlderSnapshotError) as error:
-            is_permanent = isinstance(error, ApiError) and error.status not in RETRYABLE_STATUSES
-            if interval_s is None or is_permanent:
+            with create_client() as client:
+                snapshot = (client.get_local_model if is_local else client.get_snapshot)(0)
+                save_model(snapshot, client.get_features(), output_path, is_local)
+        except MeshwellError as error:
+            is_transient = isinstance(error, TransportError | OlderSnapshotError) or (
+                isinstance(error, ApiError) and error.status in RETRYABLE_STATUSES
+            )
+            if interval_s is None or not (is_transient or has_exported):
                 raise
             click.echo(f"Keeping {output_path}: {error}", err=True)
         else:
+            has_exported = True
             click.echo(f"Wrote the {name} of round {snapshot.round} to {output_path}.")
             if snapshot.omits_local_features:
                 click.echo(f"Warning: it {OMISSION_MESSAGE}.", err=True)
