@@ -1,6 +1,7 @@
 """Converts rows to the inputs of an exported ONNX model. It imports nothing from Meshwell."""
 
 import json
+import math
 import re
 
 import numpy as np
@@ -8,9 +9,18 @@ import numpy as np
 MISSING_CODE = 2**63
 
 
-def compute_code(value: int | str | None, is_entry_mode: bool) -> int:
+def convert_number(value: float | str | None) -> float:
+    """A missing number is NaN. The learner refuses the text "NaN", like infinity."""
+    if value is None or not str(value).strip():
+        return math.nan
+    return math.inf if isinstance(value, str) and math.isnan(float(value)) else float(value)
+
+
+def compute_code(value: int | str | None, is_entry_mode: bool, invalid_pattern: str) -> int:
     """Return the code of a category, as an unsigned 64-bit integer."""
-    text = " ".join(str("" if value is None else value).lower().split()).rstrip(". ")
+    text = str("" if value is None else value).strip()
+    text = "#value!" if re.fullmatch(invalid_pattern, text) else text
+    text = " ".join(text.lower().split()).rstrip(". ")
     if not text:
         return MISSING_CODE
     if is_entry_mode and re.fullmatch("0[1-9][0-9]{1,2}", text):
@@ -26,12 +36,13 @@ def compute_code(value: int | str | None, is_entry_mode: bool) -> int:
 def create_inputs(session, rows: list[dict]) -> dict[str, np.ndarray]:
     """`session` is an `onnxruntime.InferenceSession`."""
     inputs = {}
-    entry_modes = json.loads(session.get_modelmeta().custom_metadata_map["entry_mode_columns"])
+    metadata = session.get_modelmeta().custom_metadata_map
+    entry_modes, pattern = json.loads(metadata["entry_mode_columns"]), metadata["invalid_pattern"]
     for column in session.get_inputs():
         values = [row[column.name] for row in rows]
         if column.type == "tensor(double)":
-            inputs[column.name] = np.array(values, float)  # None becomes NaN.
+            inputs[column.name] = np.array([convert_number(value) for value in values])
         else:
-            codes = [compute_code(value, column.name in entry_modes) for value in values]
+            codes = [compute_code(value, column.name in entry_modes, pattern) for value in values]
             inputs[column.name] = np.array(codes, "uint64").view("int64")
     return inputs

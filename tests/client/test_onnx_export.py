@@ -57,9 +57,11 @@ CATEGORIES = [
     *(None, "", "unknown", "N/A", "none", "true", "No", " Chip ", "online", "Acme  Inc."),
     *("05", "010", "051", "0510", 90, "090", "US", "usa", 840, "United States", "match", "M"),
     *(0, 1, 2, 7, 8, 23, 24, 81, 999, 1_000, 3_058, 5_411, 9_999, 10_000, 10**17, "9" * 19),
-    *("müller", "m-1001", "a1b2"),
+    *("müller", "m-1001", "a1b2", "NAN", "NaN", "inf", "-Infinity", "#REF!", "#div/0!", "#Spill!"),
+    *("####", "1.23457E+14", "00", "001", "0010"),
 ]
 NUMBERS = [None, 0, -0.0, -5, 1e9, 2e9, math.inf, -math.inf, 1.772, 1.7719999, 2.0, 0.5, 3000]
+NUMBERS += ["", " ", "3.5", "NaN", "inf"]
 
 
 def create_snapshot(spec, round_number=5, scale=0.5):

@@ -15,15 +15,20 @@ from meshwell.client.messages import Snapshot
 from meshwell.client.scorer import LOCAL_MODEL_FORMAT, SNAPSHOT_FORMAT, guard_replacement
 from meshwell.config.files import PUBLIC_MODE, SECRET_MODE, write_file
 from meshwell.features import DecimalMark, FeatureSpec, create_column_rules
-from meshwell.features.categories import IntegerRule
+from meshwell.features.categories import DAMAGED_CELL_PATTERN, IntegerRule
 from meshwell.features.rules import FIRST_DECLARED_CODE, MISSING_CODE, ColumnRule, NumberRule
 from meshwell.features.schema import index_refinement, map_earlier_codes
 from meshwell.features.scores import MAX_LOGIT, ScoringModel
 from meshwell.features.spec import HASH_STRIDE, Field
-from meshwell.features.spelling import RESERVED_WORDS
+from meshwell.features.spelling import NON_FINITE_SPELLINGS, RESERVED_WORDS, SPREADSHEET_ERRORS
 from meshwell.native import _encoder
 
 HASH_MULTIPLIER, HASH_SHIFT = 0x9E3779B97F4A7C15, 24
+# The text that each version of the features refuses, and that its code cannot reveal.
+INVALID_PATTERNS = (
+    "|".join([*sorted(NON_FINITE_SPELLINGS), r"[1-9]\.[0-9]{1,9}[eE]\+?[1-9][0-9]"]),
+    f"(?i:{DAMAGED_CELL_PATTERN.pattern})",
+)
 OPERATOR_SETS = {"": 17, "ai.onnx.ml": 3}
 
 
@@ -33,13 +38,13 @@ def save_onnx_model(snapshot: Snapshot, spec: FeatureSpec, path: Path, is_local:
     document = _Graph().create_model(spec, model)
     metadata = {
         "format": LOCAL_MODEL_FORMAT if is_local else SNAPSHOT_FORMAT,
-        "round": str(snapshot.round),
+        "invalid_pattern": "|".join(INVALID_PATTERNS[: spec.version]),
         "model_id": model.id,
         "omits_local_features": str(snapshot.omits_local_features).lower(),
         "entry_mode_columns": json.dumps([x.name for x in spec.fields if x.format == "entry_mode"]),
     }
-    helper.set_model_props(document, metadata)
-    with guard_replacement(snapshot, spec, path, is_local, _read_metadata):
+    with guard_replacement(snapshot, spec, path, is_local, _read_metadata) as round_number:
+        helper.set_model_props(document, metadata | {"round": str(round_number)})
         write_file(path, document.SerializeToString(), SECRET_MODE if is_local else PUBLIC_MODE)
 
 
@@ -102,6 +107,7 @@ class _Graph:
 
     def _add_category(self, rule: ColumnRule) -> tuple[str, str]:
         table = {MISSING_CODE: MISSING_CODE}
+        refused = dict.fromkeys(map(_encoder.compute_text_code, sorted(SPREADSHEET_ERRORS)), 1)
         for value in (*rule.listed_values, *sorted(RESERVED_WORDS)):
             key = _encoder.compute_text_code(value) if isinstance(value, str) else value
             if isinstance(key, int):
@@ -115,6 +121,8 @@ class _Graph:
         else:
             is_in_range = self._add_constant(np.array(not rule.is_closed))
         is_valid = self._add_node("Or", is_listed, is_in_range)
+        is_intact = self._add_node("Equal", self._add_lookup(rule.name, refused, 0), 0)
+        is_valid = self._add_node("And", is_valid, is_intact)
         return self._add_node("Where", is_listed, code, rule.name), is_valid
 
     def _add_lookup(self, value: str, table: dict[int, int], default: int) -> str:

@@ -21,7 +21,7 @@ _PADDED_ENTRY_MODES: dict[CanonicalValue, int] = {
     f"0{number}": int(str(number)[0]) for number in range(1, 1_000)
 }
 
-_DAMAGED_CELL_PATTERN = re.compile(r"#{3,}|#(spill|calc)!|[0-9][.,][0-9]{1,9}e\+?[1-9][0-9]")
+DAMAGED_CELL_PATTERN = re.compile(r"#{3,}|#(spill|calc)!|[0-9][.,][0-9]{1,9}e\+?[1-9][0-9]")
 # With a decimal comma this would be no integer, so it has only one valid reading.
 _GROUPED_CODE_PATTERN = re.compile(r" *[0-9]{1,3},(?!000)[0-9]{3} *")
 _TIME_OF_DAY_PATTERN = re.compile(
@@ -58,7 +58,7 @@ class CategoryRule(Version1CategoryRule):
 
     def parse_value(self, value: object, decimal_mark: DecimalMark) -> CanonicalValue:
         category = super().parse_value(value, decimal_mark)
-        if isinstance(value, str) and _DAMAGED_CELL_PATTERN.fullmatch(value.strip().lower()):
+        if isinstance(value, str) and DAMAGED_CELL_PATTERN.fullmatch(value.strip().lower()):
             raise ValueError("a spreadsheet has damaged this value; export the column as text")
         if isinstance(category, float) and abs(category) >= 2**53:
             raise ValueError("a float has rounded this identifier; send it as text or an integer")

@@ -39,12 +39,12 @@ LABEL_WORDS = {
     **dict.fromkeys(("f", "n", "legit", "legitimate", "genuine", "not fraud"), 0),
 }
 # Matched by case, as programs print them, because "NAN" and "INF" can be real codes.
-_NON_FINITE_SPELLINGS = {"NaN", "nan", "inf", "-inf", "Inf", "-Inf", "Infinity", "-Infinity"}
-NON_FINITE_WORDS = set(map(str.lower, _NON_FINITE_SPELLINGS))
-_SPREADSHEET_ERRORS = {"#div/0!", "#name?", "#null!", "#num!", "#ref!", "#value!"}
+NON_FINITE_SPELLINGS = {"NaN", "nan", "inf", "-inf", "Inf", "-Inf", "Infinity", "-Infinity"}
+NON_FINITE_WORDS = set(map(str.lower, NON_FINITE_SPELLINGS))
+SPREADSHEET_ERRORS = {"#div/0!", "#name?", "#null!", "#num!", "#ref!", "#value!"}
 # The native encoder must not hash these as ordinary text.
 RESERVED_WORDS = MISSING_WORDS.union(
-    LABEL_WORDS, SUMMARY_WORDS, _SPREADSHEET_ERRORS, NON_FINITE_WORDS
+    LABEL_WORDS, SUMMARY_WORDS, SPREADSHEET_ERRORS, NON_FINITE_WORDS
 )
 
 _CURRENCY = r"(?:[a-z]{0,2}[$\u00a2-\u00a5\u20a0-\u20bf]|usd|eur|gbp|chf|cad|aud|jpy|inr)"
@@ -157,13 +157,13 @@ def normalize_scalar(value: object) -> CanonicalValue:
     if isinstance(value, str):
         if len(value) > MAX_TEXT_LENGTH:
             raise ValueError(f"text is longer than {MAX_TEXT_LENGTH} characters")
-        if value.strip() in _NON_FINITE_SPELLINGS:
+        if value.strip() in NON_FINITE_SPELLINGS:
             raise ValueError("not a finite number; leave a missing value empty or null")
         value.encode()  # Raises a ValueError for a lone surrogate.
         text = normalize_text(value)
         if text.startswith(("=", "'")):
             text = normalize_text(unwrap_text_cell(text))
-        if text in _SPREADSHEET_ERRORS:
+        if text in SPREADSHEET_ERRORS:
             raise ValueError("a spreadsheet formula error")
         return text
     if isinstance(value, float):
