@@ -334,3 +334,15 @@ def test_verdict_requires_a_relevant_gain_over_alone_and_over_a_constant(strengt
     assert expected_text in describe_verdict(
         Predictions(create_history(labels, labels), slice(None), models)
     )
+
+
+def test_excluded_columns_are_neither_the_card_nor_the_score(tmp_path):
+    rng, path, row_count = np.random.default_rng(0), tmp_path / "rows.csv", 5_000
+    cards, labels = rng.integers(500, size=row_count), rng.random(row_count) < 0.1
+    columns = {"card_last4": cards % 7, "card_token": [f"c{card}" for card in cards]}
+    columns |= {"risk_score": labels * 990, "channel": rng.choice(["a", "b"], row_count)}
+    pd.DataFrame(columns | {"is_fraud": labels * 1}).to_csv(path, index=False)
+    files = HistoryFiles(path, ReadOptions(), excluded_columns=["Card Last4", "risk_score"])
+    history = read_history(files, 0)
+    assert "The cards are in 'card_token'." in history.notes
+    assert "risk_score" not in " ".join(history.notes)

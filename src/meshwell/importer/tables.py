@@ -31,6 +31,9 @@ _ENCODINGS_BY_MARK = {
 _ADVICE_BY_FIRST_BYTES = {
     b"PK\x03\x04": "a spreadsheet workbook or ZIP archive; save it as CSV, or extract it",
     b"\xd0\xcf\x11\xe0": "a spreadsheet workbook; save it as CSV",
+    b"ARROW1": "in the Arrow or Feather format; save it as Parquet",
+    b"FEA1\0": "in the Feather format; save it as Parquet",
+    b"\xff\xff\xff\xff": "an Arrow stream; save it as Parquet",
     b"BZh9": "compressed; pipe it through bzip2 -dc",
     b"\xfd7zXZ": "compressed; pipe it through xz -dc",
     b"\x28\xb5\x2f\xfd": "compressed; pipe it through zstd -dc",

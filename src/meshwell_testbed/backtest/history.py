@@ -114,11 +114,15 @@ def read_history(files: HistoryFiles, seed: int) -> History:
         features = load_feature_spec(files.features_path)
         header_names = list(features.column_names)
     sample, decimal_mark = read_sample(files.path, options, header_names, SAMPLE_ROW_COUNT)
-    card_names = sorted(
-        filter(is_cardholder_key, sample), key=lambda name: "card" not in name.lower()
+    excluded_indexes = ReadOptions().find_column_indexes(list(sample), files.excluded_columns)
+    names = [name for index, name in enumerate(sample) if index not in excluded_indexes.values()]
+    card_names = sorted(filter(is_cardholder_key, names), key=lambda x: "card" not in x.lower())
+    card_column = _find_column(
+        list(sample) if files.card_column else names, files.card_column, card_names
     )
-    card_column = _find_column(list(sample), files.card_column, card_names)
-    score_column = _find_column(list(sample), files.score_column, SCORE_NAMES)
+    score_column = _find_column(
+        list(sample) if files.score_column else names, files.score_column, SCORE_NAMES
+    )
     extra_columns = [name for name in (card_column, score_column) if name]
     excluded = [*files.excluded_columns, *extra_columns]
     extra_columns.append(ID_COLUMN)
