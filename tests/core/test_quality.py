@@ -133,3 +133,18 @@ def test_trend_needs_a_real_change_and_enough_frauds(signals, row_count, expecte
         add_rows(counts, rng.integers(1, 2**64, row_count, np.uint64), day * DAY_S, labels, scores)
     assert create_quality_report(counts, 99 * DAY_S, DAY_S).trend == expected_trend
     assert create_quality_report(counts, DAY_S, DAY_S).recent is None
+
+
+@pytest.mark.parametrize("length_s", [60, 3_600])
+def test_rows_ahead_of_the_clock_displace_no_present_period(length_s):
+    counts, now_s, period_count = QualityCounts(QualityState()), 100 * DAY_S, 40
+    past_times_s = now_s - length_s * np.arange(period_count)
+    times_s = np.append(past_times_s, now_s + np.linspace(length_s, DAY_S, 500))
+    for time_s in np.random.default_rng(0).permutation(times_s):
+        labels, ids = np.zeros(1, np.uint8), np.ones(1, np.uint64)
+        rows = EncodedBatch(np.zeros((1, 1), np.uint16), labels, ids, np.array([time_s]))
+        counts.add_rows(rows, labels.tobytes(), b"\1", b"", now_s)
+    report = create_quality_report(counts, now_s, 0, period_s=length_s)
+    assert [x.row_count for x in report.periods if x.start_s <= now_s] == [1] * period_count
+    assert report.recent.end_s == now_s + length_s
+    assert len(report.periods) <= 2 * quality.PERIOD_COUNTS[length_s]

@@ -3,6 +3,9 @@
 The batch log has the scores, so it defines these counts. No value here may reach a peer.
 """
 
+import math
+from bisect import bisect
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -16,7 +19,7 @@ from meshwell.privacy.id_retention import SHORT_RETENTION_S
 # A score code is a logit in steps of 1/16, from -12 to about 4. A row that is not evaluated has 0.
 CODE_COUNT, CODES_PER_LOGIT, ZERO_LOGIT_CODE = 256, 16, 193
 MAX_ROW_AGE_S = SHORT_RETENTION_S - DAY_S  # An older row may be a copy whose id has expired.
-PERIOD_COUNTS = {60: 60, 3_600: 48, DAY_S: 200}  # by length in seconds; the newest are kept
+PERIOD_COUNTS = {60: 60, 3_600: 48, DAY_S: 200}  # by length in seconds; in the past, and ahead
 MAX_STATEMENT_COUNT = 60_000  # Beyond it, the day with the most keeps a sample of half.
 MAX_UNSTORED_ROWS_PER_S = 15  # that are evaluated, so that a large feed pays almost nothing
 LABEL_DELAYS_UNTIL_MATURE = 3
@@ -63,7 +66,12 @@ class QualityCounts:
         self.days, self.has_late_labels = dict(state.days), state.has_late_labels
 
     def add_rows(
-        self, rows: EncodedBatch, training_labels: bytes, logged_codes: bytes, stored_codes: bytes
+        self,
+        rows: EncodedBatch,
+        training_labels: bytes,
+        logged_codes: bytes,
+        stored_codes: bytes,
+        arrival_s: float = math.inf,
     ) -> None:
         """A new row has its logged score code. Its label is final if the join stores no code."""
         labels, scores, stored_scores = (
@@ -73,7 +81,7 @@ class QualityCounts:
         scores = scores * (labels <= LabelCode.TRANSACTION)
         times_s = rows.transaction_times
         if len(indexes := scores.nonzero()[0]):
-            self._add_counts(ROWS, times_s[indexes].astype(int), scores[indexes], 1)
+            self._add_counts(ROWS, times_s[indexes].astype(int), scores[indexes], 1, arrival_s)
             self.has_late_labels |= bool(rows.labels[0] == LabelCode.TRANSACTION)
         if len(
             indexes := ((rows.labels == LabelCode.FRAUD) & (scores > stored_scores)).nonzero()[0]
@@ -127,20 +135,27 @@ class QualityCounts:
             self._add_counts(FRAUDS, *np.array(frauds).T)
 
     def _add_counts(
-        self, kind: int, times_s: Counts, scores: ByteArray | Counts, weights: Counts | int
+        self,
+        kind: int,
+        times_s: Counts,
+        scores: ByteArray | Counts,
+        weights: Counts | int,
+        now_s: float = math.inf,
     ) -> None:
         for length_s, periods in self.periods.items():
             starts_s = times_s // length_s * length_s
             unique_starts_s = set(starts_s.tolist())
             if kind == ROWS and not unique_starts_s <= periods.keys():
-                self._keep_newest_periods(length_s, unique_starts_s)
+                self._keep_newest_periods(length_s, unique_starts_s, now_s)
             for start_s in unique_starts_s & periods.keys():
                 counts = np.bincount(scores, (starts_s == start_s) * weights, CODE_COUNT)
                 periods[start_s][kind] += counts.astype(int)
 
-    def _keep_newest_periods(self, length_s: int, starts_s: set[int]) -> None:
-        periods = self.periods[length_s]
-        kept_starts_s = set(sorted(starts_s.union(periods))[-PERIOD_COUNTS[length_s] :])
+    def _keep_newest_periods(self, length_s: int, starts_s: set[int], now_s: float) -> None:
+        """Periods that start after `now_s` have their own limit, and displace no others."""
+        periods, count = self.periods[length_s], PERIOD_COUNTS[length_s]
+        end = bisect(sorted_starts_s := sorted(starts_s.union(periods)), now_s)
+        kept_starts_s = set(sorted_starts_s[max(0, end - count) : end + count])
         for start_s in periods.keys() - kept_starts_s:
             del periods[start_s]
         for start_s in sorted(kept_starts_s - periods.keys()):

@@ -77,7 +77,7 @@ def create_quality_report(
     """Without `period_s`, use the longest periods of which enough are mature."""
 
     def list_mature_starts(length_s: int) -> list[int]:
-        limit_s = wall_s - maturity_s - length_s if maturity_s else math.inf
+        limit_s = wall_s - maturity_s - length_s if maturity_s else wall_s
         return sorted(start_s for start_s in quality.periods[length_s] if start_s <= limit_s)
 
     period_s = period_s or max(
