@@ -4,8 +4,10 @@ import contextlib
 import signal
 import time
 
+import pytest
 from msgspec.structs import replace
 
+from meshwell.client import ClientError
 from meshwell.features import DEFAULT_FEATURES, Field, format_feature_spec
 from tests.cli.members import MemberGroup, wait_for_full_mesh, wait_until
 from tests.features.samples import format_csv
@@ -74,3 +76,46 @@ def test_rows_models_and_files_outlast_appended_fields(tmp_path):
         wait_for_full_mesh(alder, birch, cedar)
         assert alder.get_status()["transaction_count"] == 1_000
         assert all("link_dropped" not in member.log_path.read_text() for member in group.members)
+
+
+def test_retired_column_is_optional_without_a_restart(tmp_path):
+    fields = [field for field in DEFAULT_FEATURES.fields if field.name != "device_type"]
+    columns = {name: [value] for name, value in generate_rows(1)[0].items()}
+    (tmp_path / "rows.csv").write_text(format_csv(generate_rows(5)).replace("device_type", "other"))
+    del columns["device_type"]
+    with contextlib.closing(MemberGroup(tmp_path)) as group:
+        [alder] = group.start_alliance("alder")
+        with pytest.raises(ClientError, match="required columns are absent"):
+            alder.call_api("put_batch", "feed", 0, columns)
+        options = START_OPTION, write_features(tmp_path / "v2.toml", *fields)
+        group.apply_next_version([alder], *options)
+        wait_until(lambda: alder.call_api("is_ready"))
+        alder.call_api("put_batch", "feed", 0, columns)
+        alder.run("ingest", tmp_path / "rows.csv")
+        assert len(alder.call_api("score", columns).probabilities) == 1
+        status = alder.get_status()
+        assert (status["transaction_count"], status["settings_error"]) == (6, None)
+
+
+def test_member_that_ran_the_fields_of_another_fork_joins_after_a_restore(tmp_path):
+    with contextlib.closing(MemberGroup(tmp_path)) as group:
+        alder, birch = group.start_alliance("alder", "birch")
+        birch.run("backup", tmp_path / "backup")
+        for member in birch, alder:
+            fields = *DEFAULT_FEATURES.fields, Field((f"{member.id}_code",), 9)
+            options = START_OPTION, write_features(tmp_path / "v2.toml", *fields)
+            group.version = 1
+            group.get_alliance_path(2).unlink(missing_ok=True)
+            group.apply_next_version([member], *options)
+            member.stop()
+            member.start()
+        wait_for_full_mesh(alder, birch)
+        group.apply_next_version([alder], "--label-delay=9d", START_OPTION)
+        birch.stop()
+        arguments = "alliance", "apply", group.get_alliance_path(3), "--accept-new-slots"
+        assert "restore a backup" in birch.run(*arguments, expected_status=1).stderr
+        birch.run("restore", tmp_path / "backup", "--epsilon", 4)
+        birch.run(*arguments, input_text="y\n")
+        birch.start()
+        wait_for_full_mesh(alder, birch)
+        assert birch.call_api("get_features") == alder.call_api("get_features")

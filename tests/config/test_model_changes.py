@@ -176,7 +176,7 @@ def test_signed_change_of_the_features_waits_for_the_operator(
     follower.receive_batch(create_line([first], second))
     assert (follower.watcher.alliance, follower.watcher.newest_alliance) == (first, second)
     install_alliance(config_path, second)
-    errors = ["the features of version 2 need a restart"] * (second.features != first.features)
+    errors = ["the features of version 2 need a restart"] * (len(fields) > len(FIELDS))
     assert (follower.watcher.poll_files(), follower.watcher.alliance) == (errors, second)
 
 

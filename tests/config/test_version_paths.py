@@ -7,7 +7,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from meshwell.config import ConfigWatcher, save_alliance
+from meshwell.config import ConfigError, ConfigWatcher, PeerIdentityError, save_alliance
 from meshwell.config.application import check_proposal, install_alliance
 from meshwell.config.building import build_alliance, build_next_version
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation
@@ -116,12 +116,10 @@ def test_member_reaches_the_newest_version_from_each_earlier_one(tmp_path, seed)
         check_proposal(config_path, versions[-1], new_key_member_ids=["birch"])
 
 
-FORK_KINDS = "delay", "retire", "revoke", "append", "code"
+FORK_KINDS = "delay", "retire", "revoke", "append", "code", "join"
 
 
-@pytest.mark.parametrize(
-    "kinds", [x for x in itertools.product(FORK_KINDS, repeat=2) if x[1] not in ("append", "code")]
-)
+@pytest.mark.parametrize("kinds", list(itertools.product(FORK_KINDS, repeat=2)), ids="-".join)
 def test_members_of_both_forks_reach_the_version_that_joins_them(tmp_path, kinds):
     history = History(tmp_path)
     forks = [history.build_version(history.first, kind) for kind in kinds]
@@ -129,13 +127,21 @@ def test_members_of_both_forks_reach_the_version_that_joins_them(tmp_path, kinds
     fields = [x for x in list_active_fields(forks[0]) if x.name not in retired_names]
     is_retiring = fields != list_active_fields(forks[0])
     joined = history.change_model(forks[0], fields) if is_retiring else forks[0]
-    joined = build_next_version(joined, [create_card(tmp_path, "dogwood")], revoked_ids=["cedar"])
+    cards = [create_card(tmp_path, "dogwood"), *(x.get_card() for x in forks[1].members[3:])]
+    joined = build_next_version(joined, cards, revoked_ids=["cedar"])
     for fork in forks:
         follower = Follower(history.copy_member(fork))
         assert follower.receive_batch(create_line(forks, joined)) == []
-        if not set(kinds) & set(FEATURE_KINDS):
+        if set(kinds) <= {"delay", "revoke"}:
             assert follower.watcher.alliance == joined
-        apply_by_hand(follower, follower.watcher.newest_alliance)
+        with pytest.raises(PeerIdentityError):
+            follower.watcher.tls.get_dial_address(history.first.get_member("cedar").slot)
+        needs_flag = fork is forks[1] and kinds[1] in ("append", "code")
+        if needs_flag:
+            with pytest.raises(ConfigError, match="--accept-new-slots"):
+                check_proposal(follower.watcher.config_path, joined)
+        may_change_slots = needs_flag or kinds[1] == "join"
+        apply_by_hand(follower, follower.watcher.newest_alliance, may_change_slots=may_change_slots)
         assert ConfigWatcher(follower.watcher.config_path).alliance == joined
 
 

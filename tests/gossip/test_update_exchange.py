@@ -81,6 +81,18 @@ def test_missing_updates_are_requested_once_and_again_when_the_peer_gains_some()
     assert not member.exchange.is_active
 
 
+@pytest.mark.parametrize("version", [0, 3])
+def test_peer_has_no_appended_field_until_its_first_frame_on_a_link(version):
+    calls = []
+    sender = UpdateExchange(None, None, b"digests")
+    receiver = UpdateExchange(None, None, b"", lambda *arguments: calls.append(arguments))
+    sender.announce_version(version)
+    for exchange in sender, receiver:
+        exchange.open_link(0)
+    receiver.receive_frame(*sender.create_frames()[0])
+    assert calls == [(0, b""), (0, b"digests")]
+
+
 def test_member_without_approvers_sends_nothing_until_it_has_some():
     ahead, behind = Endpoint(2, b"update"), Endpoint(0, expected_batch=b"update")
     behind.exchange.receive_frame(0, ahead.run_round()[0][1])

@@ -61,10 +61,23 @@ def _find_addition(base: Alliance, field: Field) -> Field | None:
     return Field(field.columns, size, codes=codes, is_appended=True, refinement=refinement)
 
 
-def check_model_succession(current: Alliance, proposed: Alliance) -> None:
+def check_model_succession(current: Alliance, proposed: Alliance, may_drop_fields: bool) -> None:
     """Label delays and start times may differ, so that a version can join two with one number."""
     old, new = current.features, proposed.features
-    if names := set(current.list_retired_fields()).difference(proposed.list_retired_fields()):
+    for index, field in enumerate(old.fields):
+        if field.is_appended and new.fields[index : index + 1] != (field,):
+            if not may_drop_fields:
+                raise ConfigError(
+                    f"version {current.version} appends {field.name!r}, which this one lacks in "
+                    "that position; if this file joins two that had one version number, apply it "
+                    "with --accept-new-slots, then restart the learner"
+                )
+            kept = replace(old, fields=old.fields[:index], optional_columns=())
+            optional_names = set(old.optional_columns).intersection(kept.column_names)
+            old = replace(kept, optional_columns=tuple(optional_names))
+            break
+    retired_names = set(current.list_retired_fields()).intersection(old.field_names)
+    if names := retired_names.difference(proposed.list_retired_fields()):
         raise ConfigError(
             f"version {current.version} retires the field {min(names)!r} permanently; build a "
             "version that retires it too"

@@ -18,6 +18,7 @@ def check_succession(current: Alliance, proposed: Alliance, may_change_slots: bo
     """Raise unless a learner on `current` can switch to `proposed`. Verifies no signature.
 
     With `may_change_slots`, the switch needs a restart. No stored state refers to a slot.
+    It may then also drop appended fields, which the data directory must not have.
     """
     if proposed == current:
         return
@@ -41,7 +42,7 @@ def check_succession(current: Alliance, proposed: Alliance, may_change_slots: bo
             f"version {proposed.version} is already in use with other content; "
             "build the next version with `meshwell alliance build --base`"
         )
-    check_model_succession(current, proposed)
+    check_model_succession(current, proposed, may_drop_fields=may_change_slots)
     withdrawn_key_owners: dict[bytes, str] = {}
     proposed_holders = {holder.id: holder for holder in proposed.get_slot_holders()}
     for holder in current.get_slot_holders():

@@ -134,7 +134,7 @@ def _apply_difference(current: Alliance, update: SignedUpdate) -> Alliance:
             update.fingerprint,
         ):
             raise ConfigError("the result has another fingerprint")
-        check_succession(current, proposed)
+        check_succession(current, proposed, may_change_slots=True)  # It is then pending.
         verify_alliance(proposed, current.members)
     except (msgspec.MsgspecError, MeshwellError, RecursionError) as error:
         raise OtherBaseError(

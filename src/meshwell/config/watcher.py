@@ -70,7 +70,7 @@ class ConfigWatcher:
         self.alliance = self._check_successor(self.config, installed, is_starting=True)
         self._switch_alliance(self.config, self.alliance, is_current=True)
         self._check_columns(self.config, self.alliance)
-        self._start_features = self.alliance.features
+        self._start_fields = self.alliance.features.fields
 
     @cached_property
     def tokens(self) -> Tokens:
@@ -131,7 +131,7 @@ class ConfigWatcher:
                     alliance = self._check_successor(config, self.alliance)
             self._check_columns(loaded, alliance)  # It may name a column that `alliance` appends.
             self._switch_alliance(config, alliance, is_current)
-            if self.alliance.features != self._start_features:
+            if self.alliance.features.fields != self._start_fields:
                 self._errors.append(f"the features of version {alliance.version} need a restart")
         except (ConfigError, OSError) as error:
             self._errors.append(str(error))

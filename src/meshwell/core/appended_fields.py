@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from meshwell.config import Alliance
 from meshwell.core.records import BatchRecord, Checkpoint, LogRecord
+from meshwell.features import FeatureSpec
 from meshwell.features.schema import compute_missing_indexes
 from meshwell.learning.stored_model import extend_checkpoint
 from meshwell.local_features import LocalRows
@@ -25,6 +26,7 @@ from meshwell.storage.records import pad_rows
 from meshwell.storage.transaction_segments import TransactionSegment, create_transaction_dtype
 from meshwell.storage.transaction_store import TransactionStoreState
 
+DIGEST_BYTES = 8
 Segment = TypeVar("Segment", RowSegmentLayout, TransactionSegment)
 
 
@@ -131,6 +133,20 @@ class FieldAppender:
     ) -> TransactionStoreState:
         new_rows = self._pad_rows(count, state.new_rows, lambda _: dtype)
         return TransactionStoreState(self._pad_segments(count, state.segments), new_rows)
+
+
+def encode_field_digests(spec: FeatureSpec) -> bytes:
+    """Return one digest per appended field, which also covers the fields before it."""
+    return b"".join(bytes.fromhex(text)[:DIGEST_BYTES] for text in [*spec.list_hashes()][1:])
+
+
+def count_common_parameters(spec: FeatureSpec, own_digests: bytes, peer_digests: bytes) -> int:
+    """Two files with one version number can give the same indexes to different fields."""
+    count = sum(
+        own_digests[: DIGEST_BYTES * length] == peer_digests[: DIGEST_BYTES * length]
+        for length in range(1, 1 + len(own_digests) // DIGEST_BYTES)
+    )
+    return sum(spec.field_sizes[: spec.founding_field_count + count])
 
 
 def _create_index_dtype(field_count: int) -> np.dtype[np.void]:

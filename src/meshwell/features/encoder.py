@@ -9,6 +9,7 @@ from operator import itemgetter
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from meshwell.features.batch import EncodedBatch, PackedBatch, RowKind, concatenate_batches
 from meshwell.features.collisions import CollisionTracker
@@ -54,14 +55,23 @@ class RowEncoder:
         unused_keys: Collection[str] = (),
         local_columns: LocalColumns = (),
     ) -> None:
-        self.spec = spec
-        self._schemas = {
-            kind: get_row_schema(spec, kind, True, local_columns).declare_unused_keys(unused_keys)
-            for kind in (None, *RowKind)
-        }
-        if collisions:
-            for kind, schema in self._schemas.items():
-                self._schemas[kind] = schema.track_collisions(collisions.table)
+        self._collisions, self._unused_keys = collisions, unused_keys
+        self._local_columns = local_columns
+        self._compile_spec(spec)
+
+    def set_optional_columns(self, names: Collection[str]) -> None:
+        """This changes no index. `names` may have columns that `spec` lacks."""
+        names = tuple(name for name in names if name in self.spec.column_names)
+        if names != self.spec.optional_columns:
+            self._compile_spec(replace(self.spec, optional_columns=names))
+
+    def _compile_spec(self, spec: FeatureSpec) -> None:
+        self.spec, self._schemas = spec, dict[RowKind | None, RowSchema]()
+        for kind in None, *RowKind:
+            schema = get_row_schema(spec, kind, True, self._local_columns)
+            if self._collisions:
+                schema = schema.track_collisions(self._collisions.table)
+            self._schemas[kind] = schema.declare_unused_keys(self._unused_keys)
         self._json_encoders = {kind: JsonEncoder(item) for kind, item in self._schemas.items()}
 
     @cached_property

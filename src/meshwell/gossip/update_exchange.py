@@ -38,13 +38,17 @@ class UpdateExchange:
     `load_batch(base_version, last_version, on_done)` passes the updates between them to `on_done`.
     `apply_batch(slot, batch, on_done)` calls `announce_version`, if it can, and then `on_done`.
     Each slot has at most one call of each in progress.
+    Announcements also carry `field_digests`, which the peer passes to its `set_peer_fields`.
     """
 
     def __init__(
         self,
         load_batch: Callable[[int, int, Callable[[bytes], None]], None],
         apply_batch: Callable[[int, bytes, Callable[[], None]], None],
+        field_digests: bytes = b"",
+        set_peer_fields: Callable[[int, bytes], None] = lambda slot, field_digests: None,
     ) -> None:
+        self._field_digests, self._set_peer_fields = field_digests, set_peer_fields
         self._load_batch, self._apply_batch = load_batch, apply_batch
         self.version = 0  # while the alliance has no approvers
         self.is_active = False
@@ -65,12 +69,13 @@ class UpdateExchange:
         if version > self.version or has_other_updates:
             self.version = max(version, self.version)
             for slot in self._transfers:
-                self._queue_frame(slot, _Kind.ANNOUNCEMENT)
+                self._queue_frame(slot, _Kind.ANNOUNCEMENT, self._field_digests)
 
     def open_link(self, slot: int) -> None:
         self._transfers[slot] = _Transfer()
-        if self.version:
-            self._queue_frame(slot, _Kind.ANNOUNCEMENT)
+        self._set_peer_fields(slot, b"")
+        if self.version or self._field_digests:
+            self._queue_frame(slot, _Kind.ANNOUNCEMENT, self._field_digests)
 
     def close_link(self, slot: int) -> None:
         if (transfer := self._transfers.pop(slot, None)) and transfer.download is not None:
@@ -96,7 +101,9 @@ class UpdateExchange:
             else:
                 batch, transfer.download = bytes(transfer.download), None
                 self._start_application(slot, batch, transfer.requested_version)
-        elif kind != _Kind.ANNOUNCEMENT:
+        elif kind == _Kind.ANNOUNCEMENT:
+            self._set_peer_fields(slot, frame[_HEADER.size :])
+        else:
             raise PeerProtocolError(f"update frame of kind {kind} was not requested")
 
     def create_frames(self) -> list[tuple[int, bytes]]:

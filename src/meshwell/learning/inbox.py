@@ -37,15 +37,15 @@ class CycleInbox:
         """Raises ValueError if `data` is malformed."""
         message, count = payload.decode_payload(data), self._state.parameter_count
         if message.indexes is not None:
-            indexes = payload.remove_appended_indexes(message.indexes, count)
+            indexes = self._state.remove_foreign_indexes(message.indexes, slot)
             self.columns[slot] = decode_columns(indexes, count, FIXED_COLUMN_COUNT, 1)
             self._appended_counts[slot] = (
                 len(message.indexes) - len(indexes)
             ) // payload.INDEX_BYTES
         if message.state:
-            self.state_parts[slot] = decode_vote(self._state, message.state)
+            self.state_parts[slot] = decode_vote(self._state, message.state, slot)
         if message.proposal:
-            indexes = payload.remove_appended_indexes(message.proposal, count)
+            indexes = self._state.remove_foreign_indexes(message.proposal, slot)
             self.proposals[slot, step] = payload.decode_proposal(indexes, count)
         if (columns := self.columns.get(slot)) is not None:
             codes, appended_count = message.codes, self._appended_counts[slot]

@@ -121,7 +121,7 @@ class PeerNetwork:
 
     def send_frames(self, frames: list[tuple[int, bytes]]) -> None:
         if self._updates.is_active:
-            frames = frames + self._updates.create_frames()
+            frames = self._updates.create_frames() + frames  # The peer needs our fields first.
         errors = write_streams(self._streams, frames, self._counters)
         while errors:
             self._drop_link(*errors.popitem())

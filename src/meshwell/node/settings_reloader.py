@@ -9,7 +9,7 @@ from typing import NamedTuple
 from meshwell.config import Alliance, ConfigWatcher, MemberConfig, PeerTls, Tokens
 from meshwell.core import Learner, LearnerSettings
 from meshwell.errors import MeshwellError
-from meshwell.features import check_cardholder_columns
+from meshwell.features import RowEncoder, check_cardholder_columns
 from meshwell.node.counters import TransportCounters
 from meshwell.node.event_log import EventLog
 
@@ -43,6 +43,7 @@ class SettingsReloader:
         self._watcher, self._learner = watcher, learner
         self._apply_roster, self._apply_tokens = apply_roster, apply_tokens
         self._counters, self._log = counters, log
+        self.encoders: list[RowEncoder] = []  # They follow the alliance's optional columns.
         self._loop = asyncio.get_running_loop()
         self._expiry_s = -math.inf  # The files may have changed during the start.
         self._loaded = self._applied = self._get_loaded_settings()
@@ -88,6 +89,8 @@ class SettingsReloader:
             self._log_failure(self.error)
             return
         self._apply_roster(loaded.alliance, loaded.tls)
+        for encoder in self.encoders:
+            encoder.set_optional_columns(loaded.alliance.features.optional_columns)
         if loaded.is_current:
             self._learner.is_suspended = False
             version = loaded.alliance.version

@@ -8,6 +8,7 @@ from functools import partial
 from meshwell.config import Alliance, ConfigError, ConfigWatcher, MemberConfig
 from meshwell.config.files import read_file_stamp
 from meshwell.config.update_store import UpdateStore
+from meshwell.core import Learner
 from meshwell.gossip.update_exchange import UpdateExchange
 from meshwell.node.event_log import EventLog
 
@@ -15,13 +16,15 @@ from meshwell.node.event_log import EventLog
 class UpdateFollower:
     """It only writes checked copies. The watcher applies them, like any other alliance file."""
 
-    def __init__(self, watcher: ConfigWatcher, log: EventLog) -> None:
+    def __init__(self, watcher: ConfigWatcher, learner: Learner, log: EventLog) -> None:
         self._watcher, self._log, self._loop = watcher, log, asyncio.get_running_loop()
         self._store = UpdateStore(watcher.config_path, watcher.config, watcher.newest_alliance)
         self._executor = ThreadPoolExecutor(1, "updates")
         self._scanned_state: tuple[object, ...] | None = None
         self._is_scanning = False
-        self.exchange = UpdateExchange(self._load_batch, self._apply_batch)
+        self.exchange = UpdateExchange(
+            self._load_batch, self._apply_batch, learner.field_digests, learner.set_peer_fields
+        )
 
     def poll_directory(self) -> None:
         """Find what `meshwell alliance publish` or `apply` has left. Call off the event loop."""

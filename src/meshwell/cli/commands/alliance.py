@@ -12,7 +12,14 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from meshwell.cli.options import FILE_PATH, config_option, parse_duration
-from meshwell.config import Alliance, ConfigError, ConfigWatcher, load_member_config, save_alliance
+from meshwell.config import (
+    Alliance,
+    ConfigError,
+    ConfigWatcher,
+    MemberConfig,
+    load_member_config,
+    save_alliance,
+)
 from meshwell.config.alliance import DEFAULT_RING_COUNT, Approvers
 from meshwell.config.application import (
     check_proposal,
@@ -31,10 +38,15 @@ from meshwell.config.keys import save_private_key
 from meshwell.config.model_changes import plan_change
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.validation import convert_document, prefix_errors
+from meshwell.core import LearnerSettings
+from meshwell.core.ownership import check_stored_identity
+from meshwell.core.recovery import get_identity
 from meshwell.features import check_cardholder_columns, load_feature_spec
 from meshwell.learning import ScheduleSettings
 from meshwell.learning.schedule import DEFAULT_LABEL_DELAY_S
 from meshwell.paths import is_present, reserve_path
+from meshwell.storage import LocalFileSystem
+from meshwell.storage.records import RecordError
 
 DEFAULTS = ScheduleSettings()
 TIME = click.DateTime(["%Y-%m-%dT%H:%M:%S%z", "%Y-%m-%dT%H:%M%z"])
@@ -235,8 +247,8 @@ def print_diff(
     "--accept-new-slots",
     "may_change_slots",
     is_flag=True,
-    help="Accept that members change slots, to leave a version that the others never applied. "
-    "Restart the learner afterwards.",
+    help="Accept that members or appended fields change their positions, to leave a version that "
+    "the others never applied. Restart the learner afterwards.",
 )
 def apply_file(
     path: Path,
@@ -247,13 +259,16 @@ def apply_file(
 ) -> None:
     """Check the alliance file PATH and install it.
 
-    A running learner switches to it within 2 s, without a restart.
+    A running learner switches to it within 2 s. Only appended fields and codes need a restart.
     """
     config = load_member_config(config_path)
     proposed = load_expected_alliance(path, fingerprint)
     with prefix_errors(path):
         check_proposal(config_path, proposed, new_key_member_ids, may_change_slots)
-    print_changes(load_installed_alliance(config_path, proposed.alliance_id), proposed)
+        current = load_installed_alliance(config_path, proposed.alliance_id)
+        if current and current.features.compute_hash() not in proposed.features.list_hashes():
+            check_stored_fields(config, proposed)
+    print_changes(current, proposed)
     if fingerprint is None:
         click.confirm("Do the other members have the same fingerprint?", abort=True)
     if is_member_removed(config, proposed):
@@ -300,7 +315,7 @@ def sign_file(
     proposed = load_expected_alliance(proposed_path, fingerprint)
     for base in bases:
         print_changes(base, proposed)
-        check_succession(base, proposed)
+        check_succession(base, proposed, may_change_slots=len(bases) > 1)
         check_key_continuity(base, proposed, new_key_member_ids)
     if fingerprint is None:
         click.confirm("Approve these changes for all members?", abort=True)
@@ -333,6 +348,17 @@ def load_expected_alliance(path: Path, fingerprint: str | None) -> Alliance:
     if fingerprint is not None and re.sub(r"[\s-]", "", fingerprint.lower()) != actual_digits:
         raise ConfigError(f"{path}: the fingerprint is {actual_fingerprint}, not {fingerprint!r}")
     return alliance
+
+
+def check_stored_fields(config: MemberConfig, proposed: Alliance) -> None:
+    identity = get_identity(LearnerSettings.from_config(config), proposed)
+    try:
+        check_stored_identity(LocalFileSystem(), config.data_directory, identity, proposed.features)
+    except RecordError as error:
+        raise ConfigError(
+            f"{error}; the learner has run with appended fields that this version lacks, so first "
+            "stop it, and restore a backup from before that start"
+        ) from None
 
 
 def resolve_approvers(

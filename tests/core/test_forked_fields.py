@@ -1,0 +1,37 @@
+"""Members whose versions give one index to different fields mix nothing for those fields."""
+
+import itertools
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from meshwell.config.model_changes import plan_change
+from meshwell.features import BENCHMARK_FEATURES, Field
+from tests.core.network import GENESIS_TIME_S, Network
+
+COMMON_FIELD, FOUNDING_COUNT = Field(("channel",), 5), BENCHMARK_FEATURES.parameter_count
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+@pytest.mark.parametrize(("name", "size"), [("terminal", 7), ("wallet", 7), ("wallet", 4)])
+def test_only_equal_appended_fields_are_mixed(tmp_path, name, size, is_wiped):
+    """Three members have trained `channel` and `terminal`. Member 0 has `channel` and `name`."""
+    network = Network(tmp_path, 4)
+    base = network.alliance
+    network.run_rounds(60)
+    for slot in 1, 2, 3, 0:
+        field = Field(("terminal",), 7) if slot else Field((name,), size)
+        features = replace(base.features, fields=(*base.features.fields, COMMON_FIELD, field))
+        network.alliance = replace(base, **plan_change(base, GENESIS_TIME_S, features, None))
+        is_replaced = is_wiped and slot == 0
+        (network.replace_disk if is_replaced else network.restart_learner)(slot)
+    for (_, learner), (slot, peer) in itertools.permutations(network.learners.items(), 2):
+        learner.set_peer_fields(slot, peer.field_digests)
+    for slot in 1, 2, 3:
+        network.learners[slot]._shared.rule.state.weights[FOUNDING_COUNT + np.array([0, 5])] = 2
+    network.run_rounds(200)
+    weights = network.learners[0]._shared.rule.state.weights[FOUNDING_COUNT:]
+    assert weights[0] > 1
+    assert (weights[5] > 1) == (name == "terminal")
+    assert all(learner.get_status().neighbors for learner in network.learners.values())
