@@ -24,3 +24,8 @@ seconds in the text; a second tester showed that it missed dropped milliseconds 
 
 Reports with a finer resolution than a day are no longer spread. An exact retraction under `--time-resolution` was moved behind the
 report that 0.4.0 had spread, and so overrode reopenings of the next 24 hours. Both readings are possible, so that row is refused.
+
+**A retraction at midnight.** An independent tester retracted dated reports over the API, which needs a time, at `00:00:00Z`. All 40 stayed frauds.
+`remove_date_spread` put a dated report 5 s after midnight, because the local model rounds times and it must not tie with the previous day's end.
+Moving retractions past that margin in the join failed the quality report's oracle: it overrode exact reopenings within those 5 s. Now only the local model, which already
+rounds by up to 3 s, uses the margin (`separate_days`). The other readers compare exact times. The test is `tests/core/test_statement_times.py`.

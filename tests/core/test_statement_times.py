@@ -2,16 +2,24 @@
 
 import math
 
+import numpy as np
 import pytest
 
+from meshwell.features.transactions import DATE_SPREAD_S, spread_times
 from meshwell.privacy.ledger_record import MAX_FUTURE_S
 from tests.core.network import Network
 from tests.core.test_changed_kinds import list_shared_labels, send_row
 from tests.core.test_report_join import (
     DAY_S,
+    INDEXES,
     REPORT,
+    RETRACTION,
     TRANSACTION,
+    create_reports,
+    create_transactions,
+    send_batch,
 )
+from tests.core.test_resent_transactions import FRAUD_IDS, IDS, check_sample
 from tests.core.test_sharing import remove_fence
 
 
@@ -40,3 +48,21 @@ def test_own_event_time_does_not_date_the_report_of_an_untimed_transaction(netwo
     assert send_row(network, REPORT, network.now.wall_s, producer_id="disputes") == (0, 0, 1, 0)
     network.run_rounds(60)
     assert list_shared_labels(network) == [TRANSACTION]
+
+
+@pytest.mark.parametrize("is_retraction_first", [False, True])
+@pytest.mark.parametrize("utc_offset_s", [0, -6 * 3_600, 5 * 3_600 + 45 * 60])
+@pytest.mark.parametrize("offset_s", [-1e-3, 0, 2, DAY_S - 1])
+def test_retraction_wins_against_a_report_that_has_only_its_date(
+    network, offset_s, utc_offset_s, is_retraction_first
+):
+    midnight_s = (network.now.wall_s // DAY_S - 2) * DAY_S - utc_offset_s
+    send_batch(network, create_transactions(IDS, midnight_s - 100 * DAY_S))
+    times_s = spread_times(midnight_s, np.array(FRAUD_IDS, np.uint64), DATE_SPREAD_S)
+    batches = [
+        create_reports(FRAUD_IDS, times_s),
+        create_reports(FRAUD_IDS, midnight_s + offset_s, RETRACTION),
+    ]
+    for batch in batches[:: -1 if is_retraction_first else 1]:
+        send_batch(network, batch)
+    check_sample(network, INDEXES, FRAUD_IDS if offset_s < 0 else [])

@@ -92,7 +92,8 @@ def _find_repeated_rows(ids: IdMemory, join: ReportJoin, batches: Sequence[Batch
     # A row of an unknown id can only repeat one that arrived before the ids' retention.
     limits_s = np.repeat([batch.record.expiry_limit_s for batch in batches], sizes)
     limits_s -= SHORT_RETENTION_S
-    is_old = ~is_known & (rows["time_s"] >= 0) & (rows["time_s"] < limits_s)
+    is_resent = np.repeat([batch.record.is_resent for batch in batches], sizes) & (id_hashes != 0)
+    is_old = ~is_known & ((rows["time_s"] >= 0) | is_resent) & (rows["time_s"] < limits_s)
     first_rows = np.zeros(len(rows), join.dtype)
     for is_selected, last_day in (is_known, MAX_DAY), (is_old, get_day(limits_s.max())):
         if is_selected.any():

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from meshwell.core.quality import QualityState
 from meshwell.core.report_join import JoinState, Report
 from meshwell.features import EncodedBatch, LabelCode, RowKind
+from meshwell.features.batch import RESEND_PRODUCER_PREFIX
 from meshwell.local_features import LocalFeatureState, LocalRows
 from meshwell.local_model.formats import State, pack_state
 from meshwell.native._storage import pack_table, unpack_table
@@ -45,6 +46,13 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     repeated_rows: tuple[bytes, bytes] | None = None
     local_rows: LocalRows | None = None
     scores: bytes = b""  # As in `BatchRequest`. Reports have those of their transactions.
+
+    @property
+    def is_resent(self) -> bool:
+        """Whether the producer of the rows has declared them copies."""
+        if self.producer_id == JOIN_PRODUCER_ID:
+            return any(report.is_resent for report in self.waiting_reports[:1])
+        return self.producer_id.startswith(RESEND_PRODUCER_PREFIX)
 
     def decode_rows(self, field_count: int) -> EncodedBatch:
         """Raises ValueError if the arrays do not have the same number of rows."""

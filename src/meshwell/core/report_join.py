@@ -18,8 +18,9 @@ from meshwell.arrays import BoolArray, Float64Array, IntArray
 from meshwell.core.copy_sources import UNLABELLED, ControlCounts
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch
 from meshwell.features.batch import EarlierIdHash
+from meshwell.native._rows import find_time_range
 from meshwell.privacy.id_memory import DAY_S, MAX_DAY
-from meshwell.privacy.id_retention import SHORT_RETENTION_S
+from meshwell.privacy.id_retention import LONG_RETENTION_S, SHORT_RETENTION_S
 from meshwell.privacy.id_rules import NOT_TRAINED, RowGroup
 from meshwell.privacy.later_instants import compute_exponents, compute_offsets_s, select_instants
 from meshwell.privacy.ledger_record import MAX_FUTURE_S
@@ -46,6 +47,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
     arrival_day: Count
     earlier_id_hash: int = 0  # as in `EarlierIdHash`
     declaration_id: str = ""  # that covered it on arrival. It ends with the process.
+    is_resent: bool = False  # whether its producer declared it a copy
 
     @property
     def content(self) -> tuple[float | None, int, bool]:
@@ -177,7 +179,27 @@ class ReportJoin:
             )
 
     def is_stored(self, rows: PackedBatch) -> bool:
-        return self._has_late_reports or rows.labels[0] == TRANSACTION
+        return self._count_stored_days(rows) > 0
+
+    def compute_id_times(self, rows: PackedBatch, arrival_s: float) -> bytes:
+        """Return `TimedBatch.id_times`, so that an untimed row's id lasts while it is stored.
+
+        The store is searched for an unknown id only if the row's time shows that it may be a copy.
+        """
+        _, latest_s, has_nan = find_time_range(rows.transaction_times)
+        if not (has_nan or latest_s > arrival_s + MAX_FUTURE_S) or not any(rows.id_hashes):
+            return b""
+        is_long = self._has_late_reports and rows.labels[0] != TRANSACTION
+        retention_s = LONG_RETENTION_S if is_long else SHORT_RETENTION_S
+        untimed_s = arrival_s + self._count_stored_days(rows) * DAY_S - retention_s
+        times_s = np.frombuffer(rows.transaction_times)
+        return np.where(times_s <= arrival_s + MAX_FUTURE_S, np.nan, untimed_s).tobytes()
+
+    def _count_stored_days(self, rows: PackedBatch) -> int:
+        if self._has_late_reports or rows.labels[0] == TRANSACTION:
+            return self._horizon_day_count
+        # Without a store, reports had counted for as long as the ids were remembered.
+        return min(self._horizon_day_count, SHORT_RETENTION_S // DAY_S) * (self._store_start_s > 0)
 
     def is_lookup_needed(self, rows: PackedBatch) -> bool:
         return self.is_stored(rows) or not self.store.is_empty
@@ -187,7 +209,10 @@ class ReportJoin:
         batch = rows.unpack_columns()
         times_s = batch.transaction_times
         times_s = np.where(times_s <= arrival_s + MAX_FUTURE_S, times_s, -arrival_s)
-        stored = self.store.create_rows(batch.id_hashes, times_s, batch.indexes, get_day(arrival_s))
+        day = get_day(arrival_s)
+        if day_count := self._count_stored_days(rows):  # An earlier day expires sooner.
+            day = max(1, day + day_count - self._horizon_day_count)
+        stored = self.store.create_rows(batch.id_hashes, times_s, batch.indexes, day)
         stored["source"] = batch.labels != TRANSACTION  # UNLABELLED or LABELLED
         if scores and self.is_stored(rows):
             stored["score"] = np.frombuffer(scores, np.uint8)
@@ -326,6 +351,7 @@ class ReportJoin:
         is_local_only: bool,
         declaration_id: str,
         arrival_s: float,
+        is_resent: bool = False,
     ) -> JoinResult:
         """Call with a complete `search`. No transaction may be logged before the result is."""
         batch, row_count = reports.unpack_columns(), reports.row_count
@@ -353,6 +379,7 @@ class ReportJoin:
             repeat(get_day(arrival_s)),
             compress(earlier_hashes, is_unmatched),
             repeat(declaration_id),
+            repeat(is_resent),
         )
         return _join_rows(
             batch.select_rows(is_joined),
@@ -364,13 +391,15 @@ class ReportJoin:
     def list_released_reports(self) -> list[JoinResult]:
         """Return the waiting reports whose transactions have arrived.
 
-        The reports of one result have the same `is_local_only` and `declaration_id`. The results
-        are sorted by those, because the first copy claims an id, and no other id may decide which.
+        The reports of one result have the same `is_local_only`, `declaration_id` and `is_resent`.
+        The results are sorted by those, because the first copy claims an id, and no other id may
+        decide which.
         """
-        groups: dict[tuple[bool, str], list[Report]] = {}
+        groups: dict[tuple[bool, str, bool], list[Report]] = {}
         for id_hash in self._arrived_transactions:
             for report in self._waiting[id_hash].values():
-                groups.setdefault((report.is_local_only, report.declaration_id), []).append(report)
+                key = report.is_local_only, report.declaration_id, report.is_resent
+                groups.setdefault(key, []).append(report)
         return [self._join_released_reports(groups[key]) for key in sorted(groups)]
 
     def create_write_task(self) -> SegmentTask | None:

@@ -12,14 +12,15 @@ from numpy.typing import NDArray
 
 from meshwell.arrays import Float64Array
 from meshwell.features import spelling
-from meshwell.features.batch import EarlierIdHash
+from meshwell.features.batch import EarlierIdHash, EncodedBatch, LabelCode
 from meshwell.features.rules import ColumnRule, Role
 from meshwell.features.spelling import DecimalMark
 from meshwell.native import _encoder
 
-# 1973 to 2286, which excludes milliseconds, spreadsheet day numbers and dates written as 20260301.
 DATE_SPREAD_S = 86_400.0
 UTC_OFFSET_UNIT_S = 900  # Every zone's offset is a multiple.
+DAY_START_MARGIN_S = 5  # exceeds the local model's rounding error of a report's time
+# 1973 to 2286, which excludes milliseconds, spreadsheet day numbers and dates written as 20260301.
 MIN_UNIX_TIME_S = 1e8
 MAX_UNIX_TIME_S = 1e10
 
@@ -150,11 +151,22 @@ def spread_times(
     return times + fractions * resolution_s
 
 
-def remove_date_spread(times: Float64Array, id_hashes: NDArray[np.uint64]) -> Float64Array:
-    """Return the start of the day for each time that `spread_times` has spread over a date.
-
-    It is 5 s later, so that a rounding error cannot make it a tie with the previous day's end.
-    """
+def remove_date_spread(
+    times: Float64Array, id_hashes: NDArray[np.uint64], margin_s: float = 0.0
+) -> Float64Array:
+    """Return its day's start plus `margin_s` for a time that `spread_times` spread over a date."""
     starts = spread_times(times, id_hashes, -DATE_SPREAD_S) / UTC_OFFSET_UNIT_S
     starts = starts.round() * UTC_OFFSET_UNIT_S
-    return np.where(spread_times(starts, id_hashes, DATE_SPREAD_S) == times, starts + 5, times)
+    is_spread = spread_times(starts, id_hashes, DATE_SPREAD_S) == times
+    return np.where(is_spread, starts + margin_s, times)
+
+
+def separate_days(rows: EncodedBatch) -> Float64Array:
+    """As `remove_date_spread`, for a reader that rounds the times of reports and retractions.
+
+    A dated report must follow the previous day's end, but no retraction of its own date. So it is
+    DAY_START_MARGIN_S later, and no retraction is within that margin.
+    """
+    times = remove_date_spread(rows.event_times, rows.id_hashes, DAY_START_MARGIN_S)
+    min_times = times // UTC_OFFSET_UNIT_S * UTC_OFFSET_UNIT_S + DAY_START_MARGIN_S
+    return np.where(rows.labels == LabelCode.RETRACTION, np.maximum(times, min_times), times)
