@@ -54,7 +54,7 @@ class Replica:
         max_age_s: int,
         unused_keys: tuple[str, ...],
     ) -> None:
-        """`create_client` takes the score token, and is called again when that is replaced."""
+        """`create_client` takes the score token, and is called again after a change or an error."""
         self._create_client, self._read_token = create_client, read_token
         self._token = self._client_token = read_token()
         self._client, self._path, self._max_age_s = create_client(self._token), path, max_age_s
@@ -146,7 +146,7 @@ class Replica:
 
     def _update_model(self) -> None:
         """A model that cannot be saved still scores: it may be a pin that undoes a bad one."""
-        if (token := self._token) != self._client_token:
+        if (token := self._token) != self._client_token or self._error:  # as of a new certificate
             self._client.close()
             self._client, self._client_token = self._create_client(token), token
         request_time_s, snapshot = time.time(), self._client.get_local_model(self._max_age_s)

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from meshwell.config import ConfigError, load_member_config, parse_address
+from meshwell.config.creation import create_member
 from meshwell.config.member_edits import set_member_blocked, update_member_file
 from meshwell.privacy import calibrate_noise_multiplier
 from tests.config.support import create_card, get_config_path
@@ -153,3 +154,16 @@ def test_learner_imports_no_signing_or_editing_library():
 
 def test_absolute_domain_name_is_resolved_as_written():
     assert parse_address("learner.alder.example.:7400") == ("learner.alder.example.", 7400)
+
+
+@pytest.mark.parametrize(
+    ("mode", "expected_mode"), [(0o600, 0o600), (0o640, 0o640), (0o666, 0o640)]
+)
+def test_edit_keeps_the_access_of_the_group(tmp_path, mode, expected_mode):
+    create_member(tmp_path, "alder", advertised_address="localhost:1", declared_rate=1.0)
+    (path := tmp_path / "member.toml").chmod(mode)
+    os.chown(
+        path, -1, group_id := 2_000 if os.geteuid() == 0 else max([os.getegid(), *os.getgroups()])
+    )
+    set_member_blocked(path, "birch", True)
+    assert (path.stat().st_mode & 0o777, path.stat().st_gid) == (expected_mode, group_id)

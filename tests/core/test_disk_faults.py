@@ -112,6 +112,25 @@ def test_refusal_states_whether_a_restart_can_recover_the_batch(
     assert get_status(network).transaction_count == 20
 
 
+def test_retries_stay_unknown_while_a_restart_can_recover_the_batch(network, monkeypatch):
+    def fail_call(*_):
+        raise OSError(errno.EIO, "I/O error")
+
+    def fail_sync(_):  # The file system is read-only from now on.
+        patch.setattr(os, "pwrite", fail_call)
+        fail_call()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fdatasync", fail_sync)
+        patch.setattr(os, "fsync", fail_call)
+        outcomes = {network.submit_batch(0, 0, create_batch(0)).outcome}
+        for _ in range(15):  # A checkpoint fails meanwhile.
+            network.run_rounds(50)
+            outcomes.add(network.submit_batch(0, 0, create_batch(0)).outcome)
+    assert outcomes == {Outcome.OUTCOME_UNKNOWN}
+    assert network.restart_learner(0).get_status().transaction_count == 20
+
+
 def test_only_an_uncertain_append_is_ever_recovered():
     recovered_count = refused_count = 0
     for seed in range(400):

@@ -6,6 +6,7 @@ import random
 import shutil
 import subprocess
 import time
+from types import SimpleNamespace
 
 import pytest
 from click.testing import CliRunner
@@ -16,6 +17,7 @@ from meshwell.cli import root_command
 from meshwell.client import ApiError, Client, ClientError, Scorer
 from meshwell.client.scorer import load_model
 from meshwell.config import ConfigError, load_alliance, load_member_config
+from meshwell.config.api_certificate import generate_api_certificate
 from meshwell.config.application import install_alliance
 from meshwell.config.building import build_next_version
 from meshwell.config.member_edits import update_member_file
@@ -245,3 +247,30 @@ def test_learner_replica_and_scorer_give_equal_scores_or_refusals(tmp_path, port
             assert 30 < expected.count(None) < 200
             for scorer in (replica.client.score, Scorer(path).score_with_id):
                 assert [score_row(scorer, row) for row in rows] == expected
+
+
+def test_replica_and_export_follow_a_renewed_certificate(tmp_path, port):
+    def restart_with_new_certificate():
+        cluster.stop()
+        settings = generate_api_certificate(member.config.parent, "127.0.0.1:1", [])
+        client = Client.from_config(config := update_member_file(member.config, settings))
+        cluster.start()
+        wait_until(client.is_ready)
+        return config, client
+
+    with run_cluster(tmp_path / "cluster", 1) as cluster:
+        member, path = cluster.members[0], tmp_path / "export.json"
+        config, _ = restart_with_new_certificate()
+        options = "--max-age=1", f"--api-certificate={config.api_certificate_path}"
+        learner = SimpleNamespace(tokens=member.tokens, api_url=config.api_url)
+        with (
+            ReplicaProcess(learner, tmp_path / "model.json", port, *options) as replica,
+            run_export(member, path),
+        ):
+            replica.start()
+            wait_until(path.exists)
+            with restart_with_new_certificate()[1] as client:
+                client.put_batch("feed", 0, generate_rows(3_000), local_only=True)
+                client.pin_model(model_id := client.get_local_model(0).model_id)
+            wait_until(lambda: replica.client.score(ROWS).model_id == model_id)
+            wait_until(lambda: Scorer(path).model_id == model_id)

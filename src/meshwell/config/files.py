@@ -56,6 +56,8 @@ def write_file(path: Path, content: bytes, mode: int) -> None:
                 if os.geteuid() == 0:  # The learner's account must still be able to read it.
                     owner = (path if is_present(path) else path.parent).stat()
                     os.fchown(descriptor, owner.st_uid, owner.st_gid)
+                elif mode & 0o044 == 0o040:  # Only the present group may read it.
+                    os.fchown(descriptor, -1, path.stat().st_gid)
                 os.fchmod(descriptor, mode)
                 file.write(content)
                 file.flush()

@@ -1,5 +1,6 @@
 """Atomic edits of the member file that keep its comments."""
 
+import stat
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
@@ -10,10 +11,10 @@ from meshwell.config.member import MemberConfig, load_member_config, parse_membe
 from meshwell.config.restrictions import Restrictions, load_restrictions, merge_restrictions
 
 
-def save_member_file(path: Path, text: str) -> MemberConfig:
+def save_member_file(path: Path, text: str, mode: int = SECRET_MODE) -> MemberConfig:
     """Write `text` to `path` if it is a valid member file."""
     config = parse_member_config(text.encode(), path)
-    write_file(path, text.encode(), SECRET_MODE)
+    write_file(path, text.encode(), mode)
     return config
 
 
@@ -59,4 +60,5 @@ def _edit_member_file(
                 document.pop(key, None)
             else:
                 document[key] = value
-        return save_member_file(path, tomlkit.dumps(document))
+        mode = SECRET_MODE | path.stat().st_mode & stat.S_IRGRP  # for a learner of that group
+        return save_member_file(path, tomlkit.dumps(document), mode)
