@@ -151,6 +151,25 @@ def test_scores_spend_and_retries_continue(tmp_path, are_labels_random):
     assert network.submit_batch(0, 0, wide_rows).outcome is not Outcome.DUPLICATE
 
 
+def plan_appended_field(alliance, append_delay_count, delay_count, is_trained, is_late=True):
+    """Return whether reports lack the field, and whether it keeps its weights.
+
+    The counts are in founding label delays after the field's start.
+    """
+    state = Mock(intercept_index=is_late, weights=np.full(alliance.features.parameter_count, 0.0))
+    state.weights[-2] = is_trained
+    append_times_s = {"channel": GENESIS_TIME_S + append_delay_count * compute_delay_s(alliance)}
+    time_s = GENESIS_TIME_S + delay_count * compute_delay_s(alliance)
+    plan = plan_fields(alliance, alliance.features, (), append_times_s, time_s, state)
+    [field], [(_, source)] = plan.withheld_fields, plan.untrained
+    return field.is_whole or field.is_immature, source is not None
+
+
+def compute_delay_s(alliance):
+    schedule = alliance.schedule
+    return schedule.label_delay_cycles * CYCLE_ROUND_COUNT * schedule.round_interval_s
+
+
 @pytest.mark.parametrize(
     ("append_delay_count", "delay_count", "is_withheld", "has_weights"),
     [(-1, 1, True, False), (-1, 2.5, False, True), (1, 2, True, False), (9, 10, True, True)],
@@ -158,17 +177,54 @@ def test_scores_spend_and_retries_continue(tmp_path, are_labels_random):
 def test_learner_that_gains_a_field_late_keeps_its_shared_weights(
     tmp_path, append_delay_count, delay_count, is_withheld, has_weights
 ):
-    """The counts are in label delays after the field's start."""
     network = GrowingNetwork(tmp_path)
     network.append_field(NEW_FIELDS[0])
-    alliance, schedule = network.alliance, network.alliance.schedule
-    delay_s = schedule.label_delay_cycles * CYCLE_ROUND_COUNT * schedule.round_interval_s
-    append_times_s = {"channel": GENESIS_TIME_S + append_delay_count * delay_s}
-    time_s = GENESIS_TIME_S + delay_count * delay_s
-    plan = plan_fields(alliance, alliance.features, (), append_times_s, time_s)
-    founding_plan = plan_fields(alliance, alliance.features, (), {}, time_s)
-    assert (repr(plan.withheld_fields) != repr(founding_plan.withheld_fields)) == is_withheld
-    assert all(source is not None for _, source in plan.untrained) == has_weights
+    arguments = network.alliance, append_delay_count, delay_count
+    assert plan_appended_field(*arguments, is_trained=False) == (is_withheld, has_weights)
+    assert plan_appended_field(*arguments, is_trained=True) == (is_withheld, True)
+    assert plan_appended_field(*arguments, is_trained=False, is_late=False) == (is_withheld, True)
+
+
+@pytest.mark.parametrize(
+    ("start_count", "factor", "mature_count"),
+    [(4, 10, 3), (2, 10, 30), (2, 0.1, 2), (2, 0.8, 2.4), (-1, 10, 30)],
+)
+def test_no_label_delay_erases_a_trained_field(tmp_path, start_count, factor, mature_count):
+    network = GrowingNetwork(tmp_path)
+    network.append_field(NEW_FIELDS[0])
+    alliance, delay_s = network.alliance, compute_delay_s(network.alliance)
+    settings = plan_change(alliance, GENESIS_TIME_S + start_count * delay_s, None, factor * delay_s)
+    for count in np.arange(0.05, 35, 0.5):
+        result = plan_appended_field(replace(alliance, **settings), 0, count, is_trained=True)
+        assert result == (count < mature_count, True)
+
+
+def test_transactions_and_reports_lack_a_field_for_three_delays_after_the_start(tmp_path):
+    network = GrowingNetwork(tmp_path)
+    network.stop_learner(0)
+    network.kill_learner(0)
+    network.append_field(NEW_FIELDS[0])
+    alliance = network.alliance
+    network.alliance = replace(alliance, **plan_change(alliance, GENESIS_TIME_S, None, 40.0))
+    network.run_rounds(700)  # The downtime does not count.
+    mechanism = network.start_learner(0)._gate._mechanism
+    add_rows = mechanism.add_rows = Mock(wraps=mechanism.add_rows)
+    missing_index = compute_missing_indexes(network.alliance.features)[-1]
+    first_index = BENCHMARK_FEATURES.parameter_count
+    for first_id, late_index in (1, missing_index), (101, first_index):
+        network.run_rounds(100)
+        add_rows.reset_mock()
+        ids = np.arange(first_id, first_id + 100)
+        network.send_rows(network.create_wide_rows(ids[:50], LabelCode.LEGITIMATE))
+        network.send_rows(network.create_wide_rows(ids[50:], LabelCode.TRANSACTION))
+        network.send_rows(network.create_wide_rows(ids[90:], LabelCode.FRAUD_REPORT))
+        network.run_rounds(400)
+        pairs = {
+            (min(label, LabelCode.FRAUD_REPORT), index)
+            for _, indexes, labels in (call.args for call in add_rows.call_args_list)
+            for label, index in zip(labels.tolist(), indexes[:, -1].tolist(), strict=True)
+        }
+        assert pairs == {(0, first_index), (2, late_index), (3, late_index)}
 
 
 def test_version_without_a_stored_field_is_refused(tmp_path):

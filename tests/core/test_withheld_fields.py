@@ -58,6 +58,38 @@ def test_releases_do_not_depend_on_a_retired_field(tmp_path, offset_s, is_withhe
     assert (outputs[0] == outputs[1]) == is_withheld
 
 
+@pytest.mark.parametrize("restart", [None, "clean", "crash"])
+@pytest.mark.parametrize("cause", ["retired", "local"])
+def test_no_open_sum_depends_on_a_field_once_it_is_withheld(tmp_path, cause, restart):
+    network = Network(tmp_path, 3)
+    network.run_rounds(700)
+    network.send_rows(network.create_rows(range(1, 2_001)))
+    network.run_rounds(30)
+    learner, policy = network.learners[0], ColumnPolicy({"hour": "local"}, "shared")
+    assert len(network.shared_rows) == 2_000
+    assert learner._gate._mechanism._sums.any()
+    if cause == "retired":
+        changes = (ModelChange(network.now.wall_s + 0.1, retired_fields=("hour",)),)
+        network.alliance = replace(network.alliance, changes=changes)
+        policy = ColumnPolicy(undecided="shared")
+    if restart:
+        learner.stop_sharing() if restart == "clean" else learner.request_checkpoint()
+        network.execute_writes(0)
+        learner = network.restart_learner(0, column_policy=policy)
+    else:
+        learner.apply_settings(network.create_settings(0, column_policy=policy), network.alliance)
+    network.run_rounds(2)
+    assert not learner._gate._mechanism._sums.any()
+    assert not learner._gate._mechanism._group_sums.any()
+    assert learner.get_status().discarded_row_count > 0
+    network.run_rounds(100)
+    network.send_rows(network.create_rows(range(2_001, 4_001)))
+    network.run_rounds(30)
+    learner.stop_sharing()
+    network.execute_writes(0)
+    assert network.restart_learner(0, column_policy=policy)._gate._mechanism._sums.any()
+
+
 def decide_count_column(network, slot, decision):
     policy = ColumnPolicy({"txn_count_1h": decision}, "wait")
     settings = network.create_settings(slot, column_policy=policy)
@@ -125,7 +157,11 @@ def test_every_parameter_of_a_withheld_field_or_cross_keeps_training():
     spec = FeatureSpec("is_fraud", fields)
     weighting = RowWeighting(*np.zeros((5, 11), np.float32))
     randomize_fields(
-        indexes, list_withheld_fields(spec, ["card_velocity"]), weighting, SeededSource(0)
+        indexes,
+        np.zeros(200, np.uint8),
+        list_withheld_fields(spec, ["card_velocity"]),
+        weighting,
+        SeededSource(0),
     )
     assert list(map(set, indexes.T.tolist())) == [{0}, {1, 2, 3}, {4}, {6, 7, 8, 9}]
 
@@ -142,7 +178,7 @@ class VelocityAlliance(lockstep.LockstepAlliance):
         labels = (self._rng.random(len(offsets)) < self.RATES[offsets]).astype(np.uint8)
         indexes = np.column_stack([np.zeros_like(offsets), 1 + offsets])
         weighting = self.models[slot].weighting
-        randomize_fields(indexes, self.withheld_fields, weighting, SeededSource(self._rng))
+        randomize_fields(indexes, labels, self.withheld_fields, weighting, SeededSource(self._rng))
         self._sources[slot].add_rows(weighting, indexes, labels)
 
     def measure_levels(self, cycle_count):

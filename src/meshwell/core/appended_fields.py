@@ -33,6 +33,7 @@ Segment = TypeVar("Segment", RowSegmentLayout, TransactionSegment)
 class FieldAppender:
     def __init__(self, alliance: Alliance, stored_hash: str) -> None:
         self._schedule, self._spec = alliance.schedule, alliance.features
+        self._retired_names = alliance.list_retired_fields()
         self._missing_indexes = np.array([0, *compute_missing_indexes(self._spec)], "<u2")
         self._field_count = len(self._missing_indexes)
         self._stored_count = self._spec.list_hashes()[stored_hash]
@@ -54,9 +55,13 @@ class FieldAppender:
             record.local_rows = LocalRows(layout, pad(local.data, lambda _: layout.create_dtype()))
         return record
 
-    def convert_checkpoint(self, checkpoint: Checkpoint, agreed_time_s: float) -> Checkpoint:
+    def convert_checkpoint(self, checkpoint: Checkpoint) -> Checkpoint:
         """Its local model may need a migration first, so `convert_local_model` is separate."""
         sizes, count = self._spec.field_sizes, self._stored_count
+        if checkpoint.windows.summed_fields is None:  # Releases up to 0.6.0 kept such sums.
+            indexes = tuple(map(self._spec.field_names.index, self._retired_names))
+            windows = replace(checkpoint.windows, summed_fields=indexes)
+            checkpoint = replace(checkpoint, windows=windows)
         if not self._is_converting:
             return checkpoint
         pad, added_count = partial(self._pad_rows, count), sum(sizes[count:])
@@ -94,7 +99,7 @@ class FieldAppender:
             join=replace(join, store=store, arrived_transactions=arrived),
             local_features=replace(local, stores=local_stores),
             append_times_s=checkpoint.append_times_s
-            | dict.fromkeys(self._spec.field_names[count:], agreed_time_s),
+            | dict.fromkeys(self._spec.field_names[count:], 0.0),
         )
 
     def convert_local_model(self, data: bytes) -> bytes:

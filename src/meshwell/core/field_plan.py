@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Collection, Mapping
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 from meshwell.config import Alliance
 from meshwell.features import FeatureSpec
 from meshwell.learning.rule import Untrained
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
+from meshwell.learning.state import SharedState
 from meshwell.privacy.withheld_fields import WithheldFields, list_withheld_fields
 
 MATURITY_DELAY_COUNT = 3  # label delays, after which most reports are of rows that had the field
@@ -25,24 +27,43 @@ def plan_fields(
     local_columns: Collection[str],
     append_times_s: Mapping[str, float],
     time_s: float,
+    state: SharedState,
 ) -> FieldPlan:
     """`spec` is that of the process, which lacks the fields that were appended since its start."""
-    schedule = alliance.get_schedule(time_s)
-    delay_s = schedule.label_delay_cycles * CYCLE_ROUND_COUNT * schedule.round_interval_s
-    maturity_s = MATURITY_DELAY_COUNT * delay_s
-    mature_times_s = {x: y + maturity_s for x, y in append_times_s.items()}
-    retired = alliance.list_retired_fields(time_s)
-    unstarted = alliance.list_unstarted_fields(time_s)
+    mature_times_s = {
+        name: compute_mature_time_s(alliance, append_time_s) if append_time_s else math.inf
+        for name, append_time_s in append_times_s.items()
+    }
     immature = [name for name, mature_time_s in mature_times_s.items() if time_s < mature_time_s]
-    fields = list_withheld_fields(spec, local_columns, retired + unstarted + immature)
-    # A learner that gains a field late, as from an old backup, keeps what the others have learned.
-    unstarted += [x for x in alliance.list_unstarted_fields(time_s - maturity_s) if x in immature]
+    retired, unstarted = (
+        alliance.list_retired_fields(time_s),
+        alliance.list_unstarted_fields(time_s),
+    )
+    times_s, offsets = [*mature_times_s.values()], [0, *accumulate(spec.field_sizes)]
+    for change in alliance.list_changes():
+        times_s.append(change.start_time_s)
+        times_s.append(mature_time_s := compute_mature_time_s(alliance, change.start_time_s))
+        if state.intercept_index and time_s < mature_time_s:  # Most members wait for reports.
+            for index in map(spec.field_names.index, set(change.appended_fields) & {*immature}):
+                if not state.weights[offsets[index] : offsets[index + 1]].any():  # never trained
+                    unstarted.append(spec.field_names[index])
+    fields = list_withheld_fields(spec, local_columns, retired + unstarted, immature)
     untrained: list[Untrained] = []
-    for index, parameters, missing_index, _ in fields:
-        if (name := spec.field_names[index]) in unstarted:  # Some members lack it.
+    for field in fields:
+        name, parameters = spec.field_names[field.field_index], field.parameters
+        if name in unstarted:  # Some members lack it.
             untrained.append((parameters, None))
-        elif name in retired or missing_index:
-            untrained.append((parameters if name in retired else missing_index, parameters))
-    times_s = [item.start_time_s + x for item in alliance.list_changes() for x in (0, maturity_s)]
-    times_s += mature_times_s.values()
+        elif name in retired or field.missing_index:
+            untrained.append((parameters if name in retired else field.missing_index, parameters))
     return FieldPlan(fields, untrained, min((x for x in times_s if x > time_s), default=math.inf))
+
+
+def compute_mature_time_s(alliance: Alliance, append_time_s: float) -> float:
+    """A label delay that starts after a field has matured does not make it immature again."""
+    times_s = sorted(max(append_time_s, change.start_time_s) for change in alliance.list_changes())
+    for start_s, end_s in pairwise([append_time_s, *times_s, math.inf]):
+        schedule = alliance.get_schedule(start_s)
+        delay_s = schedule.label_delay_cycles * CYCLE_ROUND_COUNT * schedule.round_interval_s
+        if (mature_time_s := max(start_s, append_time_s + MATURITY_DELAY_COUNT * delay_s)) < end_s:
+            break
+    return mature_time_s

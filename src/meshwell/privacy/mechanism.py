@@ -1,7 +1,7 @@
 """Sums of rows over disjoint windows, and the noise that masks them."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -58,6 +58,8 @@ class StoredWindows(msgspec.Struct, frozen=True, array_like=True):
     row_counts: bytes = b""  # int64; empty before version 5
     open_entry_count: Count = 0  # `count_open_entries`, which includes the windows not stored
     report_counts: tuple[float, float] = (0.0, 0.0)  # noised, as in `report_ages`
+    # The indexes of the fields on whose values `sums` may depend. None before version 6.
+    summed_fields: tuple[int, ...] | None = None
 
     def decode_indexes(self) -> IntArray:
         return np.frombuffer(self.indexes, "<u4").astype(np.int64)
@@ -99,6 +101,7 @@ class WindowMechanism:
         # The declared frauds in a label delay at one row per cycle, or 0 if no report is cut.
         self.delay_fraud_count = 0.0
         self._age_sums, self._report_counts = np.zeros((2, 2))  # exact, and noised
+        self._summed_fields: set[int] = set()  # as in `StoredWindows`
         self.time_s = 0.0  # not after the true time, nor after the ledger's reservation
         # For the status alone. An entry is one row in one window other than an intercept's.
         self._row_counts, self._discarded_entry_count = np.zeros(len(self._sums), np.int64), 0
@@ -154,6 +157,17 @@ class WindowMechanism:
         self._discarded_entry_count += int(self._row_counts[parameters].sum())
         self._sums[parameters] = self._row_counts[parameters] = 0
 
+    def withhold_fields(self, field_indexes: Collection[int]) -> bool:
+        """Discard all open sums if they may depend on one of these fields, and return whether.
+
+        A row's gradient in every window depends on all of its values, through its score.
+        """
+        if is_discarded := not self._summed_fields.isdisjoint(field_indexes):
+            self.discard_rows()
+            self._group_sums[:] = self._age_sums[:] = 0
+        self._summed_fields = set(range(len(self._field_offsets) - 1)).difference(field_indexes)
+        return is_discarded
+
     def store_windows(self, durations_s: Float64Array) -> StoredWindows:
         """Hold each window for its duration, if that is positive, and return all that are held.
 
@@ -170,9 +184,11 @@ class WindowMechanism:
             self._row_counts[indexes].tobytes(),
             self.count_open_entries(),
             (self._report_counts.item(0), self._report_counts.item(1)),
+            tuple(sorted(self._summed_fields)),
         )
 
     def load_windows(self, windows: StoredWindows) -> None:
+        self._summed_fields = set(windows.summed_fields or ())
         try:
             indexes, self._report_counts[:] = windows.decode_indexes(), windows.report_counts
             self._hold_times_s[indexes] = np.frombuffer(windows.hold_times_s, "<f8")
