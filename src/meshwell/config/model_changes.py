@@ -61,7 +61,9 @@ def _find_addition(base: Alliance, field: Field) -> Field | None:
     return Field(field.columns, size, codes=codes, is_appended=True, refinement=refinement)
 
 
-def check_model_succession(current: Alliance, proposed: Alliance, may_drop_fields: bool) -> None:
+def check_model_succession(
+    current: Alliance, proposed: Alliance, may_drop_fields: bool = False
+) -> None:
     """Label delays and start times may differ, so that a version can join two with one number."""
     old, new = current.features, proposed.features
     for index, field in enumerate(old.fields):
