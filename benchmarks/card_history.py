@@ -18,7 +18,8 @@ import numpy as np
 
 from meshwell.features import DEFAULT_FEATURES, LabelCode, RowEncoder, RowKind
 from meshwell.local_features import LocalFeatureModel, LocalFeatureState
-from meshwell.local_features.history import compute_history, count_covered_days, select_history
+from meshwell.local_features.card_index import select_history
+from meshwell.local_features.history import compute_history
 from meshwell.local_features.labels import LabelTable
 from meshwell.local_features.rows import Layout, create_rows
 from meshwell.local_features.training import FeatureTable
@@ -67,8 +68,9 @@ def score_with_meshwell(columns, test_day):
         if day >= test_day:
             rows = encode_rows(columns, days == day, None)
             logits[days == day] = local_model.compute_logits(prior, rows.view_indexes())
-            is_due = (day - test_day) % FIT_INTERVAL_DAYS == 0
-            model.update_model(local_model.compute_weights(prior) if is_due else None)
+            model.merge_labels()
+            if (day - test_day) % FIT_INTERVAL_DAYS == 0:
+                model.update_model()
             terms[days == day] = finish_steps(model.score_rows(rows, end_s))
         transactions = encode_rows(columns, days == day, RowKind.TRANSACTIONS)
         reports = create_reports(columns, (report_days == day) & (columns["is_fraud"] > 0))
@@ -93,10 +95,13 @@ def compute_features(columns):
     reports.event_times = (reports.event_times // DAY_S + 1) * DAY_S
     labels.add_statements(reports, np.zeros(reports.row_count, bool), table.merchant_field, 1)
     labels.merge_statements(bytes(labels.new), 0)()
-    day_counts = count_covered_days(rows["time_s"], np.unique(rows["time_s"] // DAY_S))
+    days = np.unique(rows["time_s"] // DAY_S).astype(int)
     shares = (1 + np.bincount(history["merchant"], minlength=SPEC.parameter_count)) / row_count
-    features = compute_history(history, history)
-    values, _ = table.create_columns(rows, features, day_counts, labels.merchant_frauds, shares)
+    shares, features = (
+        shares[history["merchant"]],
+        compute_history(history, history, days, row_count),
+    )
+    values, _ = table.create_columns(rows, features, days, labels.merchant_frauds, shares)
     return np.column_stack([values, history["merchant"]]), table.category_indexes.tolist()
 
 

@@ -15,7 +15,8 @@ from meshwell.features import (
     RowKind,
 )
 from meshwell.features.local_columns import list_local_columns
-from meshwell.local_features.history import HISTORY_DTYPE, HISTORY_FEATURES, compute_history
+from meshwell.local_features.card_index import HISTORY_DTYPE
+from meshwell.local_features.history import HISTORY_FEATURES, compute_history
 from meshwell.local_features.rows import Layout, create_rows
 from meshwell_testbed.backtest.member_model import finish_steps
 from tests.local_features import twin
@@ -26,10 +27,11 @@ LAYOUT = Layout(b"", COLUMNS[1:], len(BENCHMARK_FEATURES.field_sizes))
 AMOUNTS = [0, -0.0, 1, 1.772, 1.7719, 2999.99, 3000, -5, None, "$1,234.50", "(5)", 1e40, 1e-50, 17]
 
 
+@pytest.mark.parametrize("covered_share", [1, 0.5, 0])
 @pytest.mark.parametrize(
-    ("seed", "card_count", "step_s"), [(0, 9, 1_800), (1, 1, 1_800), (2, 2, 43_200)]
+    ("seed", "card_count", "step_s"), [(0, 9, 1_800), (1, 1, 1_800), (2, 2, 43_200), (3, 9, 43_200)]
 )
-def test_native_features_equal_the_twin(seed, card_count, step_s):
+def test_native_features_equal_the_twin(seed, card_count, step_s, covered_share):
     rng, rows = np.random.default_rng(seed), np.zeros(330, HISTORY_DTYPE)
     rows["key"] = (
         rng.integers(2**40, size=card_count, dtype="u8")[rng.integers(card_count, size=330)] << 24
@@ -41,9 +43,11 @@ def test_native_features_equal_the_twin(seed, card_count, step_s):
     queries = rows[::6].copy()
     queries["time_s"][::2] += step_s  # A row is not its own history, even with a later time.
     history = [dict(zip(HISTORY_DTYPE.names, row, strict=True)) for row in rows.tolist()]
-    for query, features in zip(queries.tolist(), compute_history(queries, rows), strict=True):
+    days = 19_670 + np.flatnonzero(rng.random(120) < covered_share)
+    results = compute_history(queries, rows, days, len(rows))
+    for query, features in zip(queries.tolist(), results, strict=True):
         expected = twin.compute_features(
-            dict(zip(HISTORY_DTYPE.names, query, strict=True)), history
+            dict(zip(HISTORY_DTYPE.names, query, strict=True)), history, days.tolist()
         )
         assert dict(zip(HISTORY_FEATURES, features, strict=True)) == pytest.approx(
             expected, rel=1e-5, abs=1e-6, nan_ok=True

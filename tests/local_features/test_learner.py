@@ -14,7 +14,7 @@ from meshwell.core import WriteQueue, copy_rows
 from meshwell.features import BENCHMARK_FEATURES, RowEncoder, RowKind
 from meshwell.features.batch import RESEND_PRODUCER_PREFIX
 from meshwell.features.local_columns import list_local_columns
-from meshwell.local_features import history, model, training
+from meshwell.local_features import card_index, history, model, training
 from meshwell.native._encoder import compute_id_hash
 from meshwell.node.status_warnings import list_warnings
 from meshwell.storage import LocalFileSystem, transaction_store
@@ -157,7 +157,7 @@ def test_order_and_resends_change_no_term(tmp_path, member):
     other.send_reports(earlier)
     other.send_rows(select_rows(earlier, order[:3_000]))
     for item in member, other:
-        item.model.update_model(np.zeros(SPEC.parameter_count, np.float32))
+        item.model.update_model()
     assert_equal_terms(member.score_rows(later), other.score_rows(later))
 
 
@@ -262,7 +262,7 @@ def test_no_segment_is_removed_while_a_fit_reads_it(member, monkeypatch):
     member.network.stalled_queues.add((0, WriteQueue.REFITS))
     member.send_rows(later)
     member.network.run_rounds(30)
-    fit_task = member.model.create_refit_task(lambda: np.zeros(SPEC.parameter_count, "f4"), 2e9)
+    fit_task = member.model.create_refit_task(2e9)
     old_segments = member.model.create_checkpoint()[0].list_segments()
     monkeypatch.setattr(transaction_store, "FAN_IN", 2)
     member.send_rows(select_rows(earlier, slice(5_000)), producer_id=f"{RESEND_PRODUCER_PREFIX}1")
@@ -344,7 +344,7 @@ def test_degenerate_columns_stop_no_fit_and_give_finite_terms(tmp_path, seed):
         if rng.random() < 0.4:
             columns[name] = rng.choice(np.array(choices[rng.integers(len(choices))]), 3_000)
     member.send_rows(columns, RowKind.LABELLED)
-    member.model.update_model(rng.normal(0, 2, SPEC.parameter_count).astype(np.float32))
+    member.model.update_model()
     terms = member.score_rows(columns)
     assert (abs(terms[~np.isnan(terms)]) < 50).all()
 
@@ -380,7 +380,8 @@ def test_row_long_after_the_feed_gets_no_term(tmp_path):
 
 def test_cards_and_times_outside_the_memory_get_no_term(tmp_path, monkeypatch):
     monkeypatch.setattr(model, "MAX_FULLY_INDEXED_ROW_COUNT", 1_000)
-    monkeypatch.setattr(history, "MAX_INDEXED_ROW_COUNT", 10_000)
+    for module in card_index, history:
+        monkeypatch.setattr(module, "MAX_INDEXED_ROW_COUNT", 10_000)
     member, (earlier, later) = Member(tmp_path), create_history()
     member.load_history(earlier)
     share = member.model.get_status().indexed_card_share
@@ -420,7 +421,7 @@ def test_copies_with_other_values_change_no_term(tmp_path, member, kind, has_onl
             item.send_rows(earlier)
         item.send_rows(rows, kind)
         item.send_reports(earlier)
-        item.model.update_model(np.zeros(SPEC.parameter_count, np.float32))
+        item.model.update_model()
     assert_equal_terms(member.score_rows(later), other.score_rows(later))
 
 
@@ -513,7 +514,7 @@ def test_declared_resend_replaces_the_local_values_but_not_the_times(tmp_path):
     copies = earlier | {"event_time": earlier["event_time"] - 600}
     members[1].send_rows(copies, RowKind.LABELLED, f"{RESEND_PRODUCER_PREFIX}1")
     for member in members:
-        member.model.update_model(np.zeros(SPEC.parameter_count, np.float32))
+        member.model.update_model()
     assert_equal_terms(*(member.score_rows(later) for member in members))
 
 
@@ -579,6 +580,8 @@ def test_ten_times_the_cards_need_at_most_ten_times_the_memory(tmp_path, monkeyp
             [tracemalloc.Filter(True, "*/local_features/*")]
         )
         tracemalloc.stop()
-        assert member.model.get_status().history_row_count == len(columns["hour"])
+        row_counts = np.unique(columns["card_id"], return_counts=True)[1]
+        expected = np.minimum(row_counts, card_index.MAX_CARD_ROW_COUNT).sum()
+        assert member.model.get_status().history_row_count == expected
         byte_counts.append(sum(trace.size for trace in traces.traces) / len(columns["hour"]))
     assert byte_counts[1] <= byte_counts[0] < 40  # per row, of which each card has equally many

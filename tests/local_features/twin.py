@@ -8,15 +8,21 @@ import numpy as np
 HOUR_S, DAY_S = 3_600, 86_400
 
 
-def compute_features(row, history):
+def compute_features(row, history, covered_days):
     """Rows have `key`, `time_s`, `amount` and `merchant`."""
     earlier = [x for x in history if x["key"] >> 24 == row["key"] >> 24]
     earlier = [x for x in earlier if x["time_s"] < row["time_s"]]
     earlier = sorted(earlier, key=lambda x: (x["time_s"], x["key"]))[-256:]
     earlier = [x for x in earlier if x["key"] != row["key"]]
 
+    days = {*covered_days, *(x["time_s"] // DAY_S for x in earlier)}
+
+    def compute_age(other):
+        between = range(int(other["time_s"] // DAY_S) + 1, int(row["time_s"] // DAY_S))
+        return row["time_s"] - other["time_s"] - DAY_S * len(set(between) - days)
+
     def select_rows(min_age_s, max_age_s):
-        return [x for x in earlier if min_age_s <= row["time_s"] - x["time_s"] < max_age_s]
+        return [x for x in earlier if min_age_s <= compute_age(x) < max_age_s]
 
     def summarize_amounts(function, rows):
         amounts = [float(x["amount"]) for x in rows if x["amount"] > 0]
@@ -31,7 +37,7 @@ def compute_features(row, history):
         "count_24h": len(day),
         "usual_count": len(usual),
         "count_1h": len(select_rows(0, HOUR_S)),
-        "gap_s": row["time_s"] - previous[0]["time_s"] if previous else math.nan,
+        "gap_s": compute_age(previous[0]) if previous else math.nan,
         "previous_amount": previous[0]["amount"] if previous else math.nan,
         "mean_amount_24h": day_mean,
         "usual_amount": mean,

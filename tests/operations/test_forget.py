@@ -247,7 +247,7 @@ def test_damaged_segment_loses_no_further_row_and_keeps_no_erased_one(history, d
     check_erasure(disk, history)
 
 
-def test_trees_lose_their_probe_rows_and_are_fitted_again(tmp_path):
+def test_trees_are_fitted_again(tmp_path):
     member = Member(tmp_path)
     member.load_history(columns := create_history()[0])
     fitted_row_count = member.model.get_status().fitted_row_count
@@ -260,7 +260,6 @@ def test_trees_lose_their_probe_rows_and_are_fitted_again(tmp_path):
         LocalFileSystem(), tmp_path / "0/data", BENCHMARK_FEATURES, hashes[:0], hashes, None
     )
     assert erasure.found_transaction_count == np.isin(columns["card_id"], cards).sum()
-    assert erasure.checkpoint.local_features.fit.probe_indexes == b""
     model = member.network.start_learner(
         0, local_columns=DEVICE_COLUMNS, card_key=KEY
     ).local_features

@@ -14,7 +14,7 @@ from meshwell.core.records import Checkpoint
 from meshwell.core.report_join import JoinState
 from meshwell.features import LabelCode
 from meshwell.local_features import LocalFeatureState
-from meshwell.local_features.history import HISTORY_DTYPE
+from meshwell.local_features.card_index import HISTORY_DTYPE
 from meshwell.local_features.labels import STATEMENT_DTYPE
 from meshwell.local_features.rows import CARD_MASK
 from meshwell.local_model import formats, sample
@@ -113,10 +113,8 @@ class Eraser:
             stores=states,
             statements=_remove_rows(state.statements, STATEMENT_DTYPE, "id", self._ids),
             scored_rows=scored[~(is_erased | self._find_cards(scored, cards))].tobytes(),
-            # The probes are rows. These counts make the next start fit the trees again.
-            fit=replace(state.fit, probe_indexes=b"", probe_offsets=b"")
-            if state.fit and states
-            else None,
+            fit=state.fit if states else None,
+            # These counts make the next start fit the trees again.
             change_counts=(sum(x.count_rows() for x in stores.values()), state.change_counts[1]),
         )
 

@@ -4,22 +4,31 @@ Training and scoring call the same functions. The result depends on the set of r
 `event_time`, and not on the order of their arrival.
 """
 
-import math
-from collections.abc import Iterable
-from itertools import pairwise
+from collections import Counter
+from collections.abc import Callable, Iterable
+from itertools import islice
+from typing import NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array
-from meshwell.local_features.rows import CARD_MASK, DAY_S, SOURCE_MASK
+from meshwell.arrays import Float32Array, Float64Array, IntArray
+from meshwell.local_features.card_index import (
+    BUCKET_COUNT,
+    BUCKET_SHIFT,
+    HISTORY_DTYPE,
+    MAX_CARD_ROW_COUNT,
+    MAX_INDEXED_ROW_COUNT,
+    CardIndex,
+    join_rows,
+    list_buckets,
+    select_last_copies,
+)
+from meshwell.local_features.coverage import HISTORY_DAY_COUNT, count_cards, find_covered_days
+from meshwell.local_features.rows import CARD_MASK, DAY_S, compute_event_days
 from meshwell.native import _local_features
 from meshwell.storage.transaction_segments import Rows
 
-HISTORY_DAY_COUNT = 30
-# `tag` has more bits of the id, which tell apart two rows with one key.
-HISTORY_DTYPE = np.dtype(
-    [("key", "<u8"), ("time_s", "<f8"), ("amount", "<f4"), ("merchant", "<u2"), ("tag", "<u2")]
-)
+HISTORY_ROW_COUNT = 256  # as in _local_features.c
 ROW_BYTES = f"V{HISTORY_DTYPE.itemsize}"
 # Of the card's latest 256 rows. "usual" is from 30 days to 24 hours earlier, so that a burst
 # cannot change it. Amounts are those above 0.
@@ -29,32 +38,26 @@ HISTORY_FEATURES = (
     *("amount_over_usual_max", "amount_deviations", "merchant_count_24h", "usual_merchant_count"),
 )
 FRAUD_WINDOWS_S = 14 * DAY_S, 30 * DAY_S
-MAX_INDEXED_ROW_COUNT = 50_000_000  # 1.2 GB. Further cards are scored without local features.
-MAX_SCORED_ROW_COUNT, MAX_SCORED_CARD_ROW_COUNT = 1_000_000, 512
+MAX_SCORED_ROW_COUNT = 1_000_000
+SWEPT_BUCKET_COUNT = 64  # per batch, whose expired scored rows are freed
+MAX_STEP_BYTES = 20_000 * HISTORY_DTYPE.itemsize  # of the buckets that a step of a request reads
 MAX_FEED_LAG_S = 10 * DAY_S  # A scored row this far behind the newest ingested one expires.
 MAX_COPY_LEAD_S = 3_600  # of a scored row's time over that of its ingested copy
 
 
-def select_history(rows: Rows, merchant_field: int) -> Rows:
-    history = np.empty(len(rows), HISTORY_DTYPE)
-    history["key"] = rows["key"] | SOURCE_MASK
-    history["time_s"], history["amount"] = rows["time_s"], rows["amount"]
-    history["merchant"], history["tag"] = rows["indexes"][:, merchant_field], rows["id"] % 2**16
-    return history
+def compute_history(
+    queries: Rows, history: Rows, covered_days: IntArray, max_later_count: int
+) -> Float32Array:
+    """Return the HISTORY_FEATURES of `queries`. `history` has each row once, in any order.
 
-
-def compute_history(queries: Rows, history: Rows) -> Float32Array:
-    """Return the HISTORY_FEATURES of `queries`. `history` has each row once, in any order."""
-    features = np.empty((len(queries), len(HISTORY_FEATURES)), np.float32)
-    order = np.lexsort((history["key"], history["time_s"], history["key"] >> 24))
-    _local_features.compute_history(queries, history.take(order), CARD_MASK, features)
+    It has only a card's latest rows. So all features are NaN for a query whose card has over
+    `max_later_count` rows from its time on.
+    """
+    features = np.full((len(queries), len(HISTORY_FEATURES)), np.nan, np.float32)
+    rows = history.take(np.lexsort((history["key"], history["time_s"], history["key"] >> 24)))
+    days = covered_days.astype(np.int64)
+    _local_features.compute_history(queries, rows, days, CARD_MASK, max_later_count, features)
     return features
-
-
-def count_covered_days(times_s: Float64Array, days: Iterable[float]) -> Float64Array:
-    """Return how many of the 30 days before each time are among the `days` that have rows."""
-    starts, ends = np.searchsorted(sorted(days), times_s // DAY_S - [[HISTORY_DAY_COUNT], [0]])
-    return np.asarray(ends - starts, np.float64)
 
 
 class MerchantFrauds:
@@ -75,36 +78,6 @@ class MerchantFrauds:
         ]
 
 
-class CardIndex:
-    """The rows from `start_s` on with keys below `key_limit`, by card, as HISTORY_DTYPE."""
-
-    def __init__(self, start_s: float = -math.inf) -> None:
-        self.cards: dict[int, bytes] = {}
-        self.days: set[float] = set()  # on which there are rows
-        self.row_count, self.start_s, self.key_limit = 0, start_s, 2**64
-
-    def add_cards(self, history: Rows) -> None:
-        """Add all rows of further cards, in the order of their keys."""
-        if self.row_count < MAX_INDEXED_ROW_COUNT:
-            self.add_rows(history[history["time_s"] >= self.start_s])
-        elif len(history):
-            self.key_limit = min(self.key_limit, int(history["key"][0]) & CARD_MASK)
-
-    def add_rows(self, history: Rows, max_earlier_row_count: int = 2**32) -> None:
-        history = history.take((history["key"] >> 24).argsort(kind="stable"))
-        cards, starts = np.unique(history["key"] >> 24, return_index=True)
-        data, size = history.tobytes(), HISTORY_DTYPE.itemsize
-        bounds = pairwise([*(size * starts).tolist(), len(data)])
-        for card, (start, end) in zip(cards.tolist(), bounds, strict=True):
-            if not (old := self.cards.get(card, b"")).endswith(data[start:end]):
-                self.cards[card] = new = old[-max_earlier_row_count * size :] + data[start:end]
-                self.row_count += (len(new) - len(old)) // size
-        self.days.update((history["time_s"] // DAY_S).tolist())
-
-    def get_rows(self, cards: Iterable[int]) -> Rows:
-        return np.frombuffer(b"".join([self.cards.get(card, b"") for card in cards]), HISTORY_DTYPE)
-
-
 def select_pending_rows(scored: Rows, ingested: Rows) -> Rows:
     """Return the scored rows that are after their card's last ingested row, and no copy of it."""
     rows = ingested[ingested["time_s"] >= scored["time_s"].min(initial=np.inf) - MAX_COPY_LEAD_S]
@@ -116,17 +89,37 @@ def select_pending_rows(scored: Rows, ingested: Rows) -> Rows:
     return scored.compress((last["key"] >> 24 != scored["key"] >> 24) | (scored["time_s"] > end_s))
 
 
+class ArrivingRows(NamedTuple):
+    """The rows of a batch that is scored before it is ingested."""
+
+    card_index: CardIndex
+    card_counts: Counter[int]
+
+
 class CardHistory:
     """What a score sees: the ingested rows, and the scored ones that their card's feed lacks.
 
     Without the latter, a nightly feed would hide today's burst. They never train a model.
     """
 
-    def __init__(self, scored_rows: Rows, newest_time_s: float) -> None:
+    def __init__(
+        self, scored_rows: Rows, newest_time_s: float, card_counts: dict[int, int]
+    ) -> None:
         self.newest_time_s = newest_time_s
-        self.indexes = [CardIndex()]  # that of the last fit, and then those of later rows
+        # That of the last scan of the store, which has no card before the first. Then later rows.
+        self.indexes = [CardIndex(bucket_limit=0), CardIndex()]
+        # By day. Until the next scan, an ingested card counts once for each of its batches.
+        self.card_counts, self._scored_card_counts = Counter(card_counts), Counter[int]()
         self._scored = CardIndex()
-        self._scored.add_rows(scored_rows)
+        self._update_scored_rows((), lambda _: scored_rows)
+
+    @property
+    def bucket_limit(self) -> int:
+        return min(index.bucket_limit for index in self.indexes)
+
+    @property
+    def row_count(self) -> int:
+        return sum(index.row_count for index in self.indexes)
 
     def start_index(self) -> None:
         """Call when a scan of the store starts. After a failed one, the last index still serves."""
@@ -139,55 +132,80 @@ class CardHistory:
         newest_time_s = min(arrival_s, float(history["time_s"].max(initial=0)))
         self.newest_time_s = max(self.newest_time_s, newest_time_s)
         self.indexes[-1].add_rows(history)
-        if cards := self._scored.cards.keys() & (history["key"] >> 24).tolist():
-            scored = self._scored.get_rows(cards)
-            self._scored.row_count -= len(scored)
-            for card in cards:
-                del self._scored.cards[card]
-            self._scored.add_rows(select_pending_rows(scored, history))
+        self.card_counts.update(count_cards(history))
+        excess_count = min(self.row_count - MAX_INDEXED_ROW_COUNT, 2 * len(history))
+        while excess_count > 0:
+            excess_count -= max(self.indexes, key=lambda x: x.bucket_limit).remove_last_bucket()
+        if buckets := self._scored.buckets:  # Those that changed longest ago are first.
+            self._update_scored_rows(
+                [*islice(buckets, SWEPT_BUCKET_COUNT), *list_buckets(history)],
+                lambda rows: select_pending_rows(self._select_unexpired_rows(rows), history),
+            )
 
     def add_scored_rows(self, history: Rows) -> bool:
         """Return False if no more fit, so that later scores would lack them."""
-        history = history[history["time_s"] > self.newest_time_s - MAX_FEED_LAG_S]
+        history = self._select_unexpired_rows(history)
         history = select_pending_rows(history, self._get_ingested_rows(history))
-        known_rows = self._scored.get_rows(set((history["key"] >> 24).tolist()))
+        known_rows = self._scored.get_rows(history)
         history = history[~np.isin(history.view(ROW_BYTES), known_rows.view(ROW_BYTES))]
-        if is_complete := not len(history) or self._scored.row_count < MAX_SCORED_ROW_COUNT:
-            self._scored.add_rows(history, MAX_SCORED_CARD_ROW_COUNT)
+        is_complete = not len(history) or self._scored.row_count < MAX_SCORED_ROW_COUNT
+        if is_complete and len(history):
+            data = history.tobytes()
+            self._update_scored_rows(
+                list_buckets(history), lambda x: join_rows([x.tobytes(), data])
+            )
         return is_complete
 
-    def remove_scored_rows(self) -> Rows:
-        """Free the scored rows that have expired, and return the others."""
-        rows = np.frombuffer(b"".join(self._scored.cards.values()), HISTORY_DTYPE)
-        rows = rows[rows["time_s"] > self.newest_time_s - MAX_FEED_LAG_S]
-        if 2 * len(rows) < self._scored.row_count:
-            self._scored = CardIndex()
-            self._scored.add_rows(rows)
-        return rows
+    def get_scored_rows(self) -> Rows:
+        return self._select_unexpired_rows(join_rows(self._scored.buckets.values()))
 
-    def _get_ingested_rows(self, queries: Rows, *batch: CardIndex) -> Rows:
-        cards = set((queries["key"] >> 24).tolist())
-        parts = [index.get_rows(cards).tobytes() for index in (*batch, *self.indexes)]
-        return np.frombuffer(b"".join(parts), HISTORY_DTYPE)
+    def count_step_rows(self, queries: Rows) -> int:
+        """Return how many of the first `queries` one step can process."""
+        indexes, byte_count, previous_bucket = (self._scored, *self.indexes), 0, BUCKET_COUNT
+        for row_count, bucket in enumerate((queries["key"] >> BUCKET_SHIFT).tolist()):
+            if bucket != previous_bucket:
+                if byte_count > MAX_STEP_BYTES:
+                    return row_count
+                byte_count += sum(len(index.buckets.get(bucket, b"")) for index in indexes)
+            previous_bucket = bucket
+        return len(queries)
 
     def compute_features(
-        self, queries: Rows, *batch: CardIndex
-    ) -> tuple[Float32Array, Float64Array]:
-        """Return the results of `compute_history`, and of `count_covered_days` or -1 if unknown.
+        self, queries: Rows, *batch: ArrivingRows
+    ) -> tuple[Float32Array, IntArray]:
+        """Return the result of `compute_history`, and the covered days. `batch` is as if ingested.
 
-        The rows of `batch` count as ingested.
+        All features are NaN for a row whose history is not in memory.
         """
-        cards, times_s = set((queries["key"] >> 24).tolist()), queries["time_s"]
-        scored, first = self._scored.get_rows(cards), self.indexes[0]
         ingested = self._get_ingested_rows(queries, *batch)
-        scored = scored[scored["time_s"] > self.newest_time_s - MAX_FEED_LAG_S]
+        scored = self._select_unexpired_rows(self._scored.get_rows(queries))
         scored = select_pending_rows(scored, ingested)
-        rows = np.frombuffer(scored.tobytes() + ingested.tobytes(), HISTORY_DTYPE)[::-1]
-        identities = rows["key"] ^ rows["tag"].astype(np.uint64) << 48
-        rows = rows.take(np.unique(identities, return_index=True)[1])  # the last copy of each
-        is_recent = rows["time_s"] > times_s.min() - HISTORY_DAY_COUNT * DAY_S
-        features = compute_history(queries, rows.compress(is_recent))
-        days = self._scored.days.union(*(index.days for index in (*batch, *self.indexes)))
-        day_counts = count_covered_days(times_s, days)
-        is_known = times_s - HISTORY_DAY_COUNT * DAY_S >= first.start_s
-        return features, np.where(is_known & (queries["key"] < first.key_limit), day_counts, -1)
+        rows = select_last_copies(join_rows([scored.tobytes(), ingested.tobytes()]))
+        days = compute_event_days(queries)
+        covered_days = self._find_covered_days(int(days.max()), *batch)
+        max_later_count = MAX_CARD_ROW_COUNT - HISTORY_ROW_COUNT
+        features = compute_history(queries, rows, covered_days, max_later_count)
+        first_indexes = np.maximum(0, covered_days.searchsorted(days) - HISTORY_DAY_COUNT + 1)
+        is_known = np.append(0, covered_days)[first_indexes] * DAY_S >= self.indexes[0].start_s
+        features[~is_known | (queries["key"] >> BUCKET_SHIFT >= self.bucket_limit)] = np.nan
+        return features, covered_days
+
+    def _get_ingested_rows(self, queries: Rows, *batch: ArrivingRows) -> Rows:
+        indexes = *(item.card_index for item in batch), *self.indexes
+        return join_rows([index.get_rows(queries).tobytes() for index in indexes])
+
+    def _select_unexpired_rows(self, scored: Rows) -> Rows:
+        return scored.compress(scored["time_s"] > self.newest_time_s - MAX_FEED_LAG_S)
+
+    def _update_scored_rows(self, buckets: Iterable[int], update: Callable[[Rows], Rows]) -> None:
+        """Replace the scored rows of `buckets` by the result of `update`."""
+        self._scored_card_counts -= count_cards(rows := self._scored.take_rows(buckets))
+        self._scored.add_rows(rows := update(rows))
+        self._scored_card_counts.update(count_cards(self._scored.get_rows(rows)))
+
+    def _find_covered_days(self, end_day: int, *batch: ArrivingRows) -> IntArray:
+        counts, first_day = self.card_counts.copy(), (self.newest_time_s - MAX_FEED_LAG_S) // DAY_S
+        counts.update({day: x for day, x in self._scored_card_counts.items() if day >= first_day})
+        for item in batch:
+            counts.update(item.card_counts)
+        return find_covered_days(counts, end_day)

@@ -1,16 +1,21 @@
 """The state of the local features. Apart from scored rows and the fit, the batch log defines it."""
 
+import math
+from collections import Counter
 from collections.abc import Callable, Generator, Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 
 import msgspec
 import numpy as np
 
-from meshwell.arrays import Float32Array, Float64Array, IntArray
+from meshwell.arrays import Float64Array, IntArray
 from meshwell.features import EncodedBatch, FeatureSpec, LabelCode, PackedBatch
 from meshwell.features.local_columns import LocalColumns
-from meshwell.local_features.history import HISTORY_DTYPE, CardHistory, CardIndex, select_history
+from meshwell.local_features.card_index import BUCKET_COUNT, CardIndex, join_rows, select_history
+from meshwell.local_features.coverage import count_cards, count_stored_rows, find_covered_days
+from meshwell.local_features.history import ArrivingRows, CardHistory
 from meshwell.local_features.labels import STATEMENT_DTYPE, LabelTable
 from meshwell.local_features.rows import (
     DAY_LIMIT,
@@ -19,11 +24,8 @@ from meshwell.local_features.rows import (
     RESENT_SOURCE,
     Layout,
     LocalRows,
-    compute_event_days,
     compute_keyed_hashes,
     create_rows,
-    find_resent_days,
-    find_resent_rows,
     has_local_values,
     select_copies,
 )
@@ -34,19 +36,20 @@ from meshwell.storage import StorageError
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
 from meshwell.storage.transaction_segments import Rows
 
-# Memory has the rows of this many days before the newest one, or all rows if they are few.
+# Memory has the rows of this many covered days, or all rows if they are few.
 INDEXED_DAY_COUNT, MAX_FULLY_INDEXED_ROW_COUNT = 45, 2_000_000
+MAX_START_ROW_COUNT = 200_000  # A start indexes so few rows itself, and others after it serves.
 MERGED_STATEMENTS_PER_S = 20_000
-# A fit follows a change of this share of the rows or frauds, or of the local model's logits by this
-# deviation. After a smaller change it waits for an interval that grows with the rows.
-BULK_SHARE, BULK_LOGIT_DEVIATION, BULK_INTERVAL_S = 0.03, 0.3, 2.0
+# A fit follows a change of this share of the rows or frauds. After a smaller change it waits for an
+# interval that grows with the rows.
+BULK_SHARE, BULK_INTERVAL_S = 0.03, 2.0
 FIT_INTERVAL_S, FITTED_ROWS_PER_S = 300.0, 2_000
 MAX_FIT_TIME_SHARE = 0.1  # while rows keep arriving
 STEPS_PER_TASK = 16  # so that a fit delays no refit of the local model
 RECENT_SCORE_COUNT = 20_000
 ROWS_PER_STEP = 100  # of a request for scores; a few milliseconds
 MAX_ARRIVAL_COUNT = 5_000  # of a batch, which is acknowledged only after they are scored
-FitSteps = Iterator[Callable[[], None] | None]  # The last one applies the fit.
+FitSteps = Iterator[Callable[[], None] | None]  # A step may have a result for the event loop.
 
 
 class LocalFeatureState(msgspec.Struct, frozen=True, array_like=True):
@@ -57,6 +60,7 @@ class LocalFeatureState(msgspec.Struct, frozen=True, array_like=True):
     fit: Fit | None = None
     change_counts: tuple[int, int] = (0, 0)  # the rows and statements that no fit has seen
     resent_days: list[int] = []  # of `find_resent_days`
+    card_counts: dict[int, int] = {}  # by day, of `count_cards`
 
     def list_segments(self) -> list[SegmentShape]:
         return [shape for _, store in self.stores for shape in store.list_segments()]
@@ -73,6 +77,11 @@ class LocalFeatureStatus(msgspec.Struct, frozen=True):
     recent_score_count: int
     base_score_count: int
     new_card_score_count: int
+
+
+def _finish_steps(steps: FitSteps) -> None:
+    for apply_result in filter(None, steps):
+        apply_result()
 
 
 class LocalFeatureModel:
@@ -106,17 +115,11 @@ class LocalFeatureModel:
         self._is_step_running, self._score_counts = False, np.zeros(3, int)
         self._first_day, self._fit_time_s, self._merge_time_s, self._check_time_s = 0, 0.0, 0.0, 0.0
         self._fit_start_s, self._checked_count = 0.0, 0  # changes at the last check
-        scored_rows = np.frombuffer(state.scored_rows, HISTORY_DTYPE)
-        self._history = CardHistory(scored_rows, state.newest_time_s)
-        index = self._create_index()
-        first_day = int(max(0, index.start_s / DAY_S - 1))  # A row arrives at most a day early.
-        try:
-            for rows in self._store.read_cards(self._layout, first_day):
-                rows = rows[select_copies(rows, state.resent_days)]
-                index.add_cards(select_history(rows[rows["has_card"]], self._table.merchant_field))
-        except StorageError:  # No card gets a term until a fit has read them all.
-            index.key_limit, self._change_counts[0] = 0, self._store.count_rows()
-        self._history.replace_index(index)
+        scored_rows = join_rows([state.scored_rows])
+        self._history = CardHistory(scored_rows, state.newest_time_s, state.card_counts)
+        if self._store.count_rows() <= MAX_START_ROW_COUNT:
+            with suppress(StorageError):  # `create_refit_task` tries again.
+                _finish_steps(self._start_load())
 
     @property
     def is_full(self) -> bool:
@@ -175,8 +178,8 @@ class LocalFeatureModel:
                 self._store.add_rows(local.layout, rows)
             self._change_counts[0] += len(rows)
             if local.layout.key_digest == self._layout.key_digest:
-                history = select_history(rows[rows["has_card"]], merchant_field)
-                self._history.add_rows(history, arrival_s)
+                rows = rows[select_copies(rows, self._resent_days)]
+                self._history.add_rows(self._select_card_rows(rows), arrival_s)
         day = int(min(arrival_s / DAY_S, DAY_LIMIT - 1))
         self._change_counts[1] += self._labels.add_statements(
             encoded, is_replacement, merchant_field, day
@@ -187,11 +190,11 @@ class LocalFeatureModel:
         terms, new_card_count = np.full(batch.row_count, np.nan), 0
         if batch.local_codes:
             rows, is_recorded = self._create_queries(batch, wall_s), True
-            card_rows = select_history(rows[rows["has_card"]], self._table.merchant_field)
-            for start in range(0, len(card_rows), ROWS_PER_STEP):
-                if start:
+            card_rows = self._select_card_rows(rows)
+            for part in self._split_queries(card_rows):
+                if part.start:
                     yield
-                is_recorded &= self._history.add_scored_rows(card_rows[start:][:ROWS_PER_STEP])
+                is_recorded &= self._history.add_scored_rows(card_rows[part])
             if is_recorded:
                 terms, new_card_count = yield from self._compute_terms(rows)
         if self.has_trees:
@@ -206,11 +209,23 @@ class LocalFeatureModel:
 
         They are those with the lowest keys: a sample of the cards that no label affects.
         """
-        rows, index = self._create_queries(batch, wall_s), CardIndex()
+        rows = self._create_queries(batch, wall_s)
         indexes = indexes[rows["key"][indexes].argsort()[:MAX_ARRIVAL_COUNT]]
-        is_needed = rows["has_card"] & (rows["key"] >> 24 <= rows["key"][indexes[-1]] >> 24)
-        index.add_rows(select_history(rows[is_needed], self._table.merchant_field))
-        return indexes, (yield from self._compute_terms(rows[indexes], index))[0]
+        history = self._select_card_rows(rows)
+        arriving = ArrivingRows(CardIndex(), count_cards(history))
+        arriving.card_index.add_rows(
+            history[history["key"] >> 24 <= rows["key"][indexes[-1]] >> 24]
+        )
+        return indexes, (yield from self._compute_terms(rows[indexes], arriving))[0]
+
+    def _select_card_rows(self, rows: Rows) -> Rows:
+        return select_history(rows, self._table.merchant_field).compress(rows["has_card"])
+
+    def _split_queries(self, queries: Rows) -> Iterator[slice]:
+        end = 0
+        while (start := end) < len(queries):
+            end += self._history.count_step_rows(queries[start : start + ROWS_PER_STEP])
+            yield slice(start, end)
 
     def _create_queries(self, batch: PackedBatch, wall_s: float) -> Rows:
         rows = create_rows(batch, self._layout, self._key, wall_s)
@@ -218,19 +233,19 @@ class LocalFeatureModel:
         return rows
 
     def _compute_terms(
-        self, rows: Rows, *batch: CardIndex
+        self, rows: Rows, *batch: ArrivingRows
     ) -> Generator[None, None, tuple[Float64Array, int]]:
         """Also return the number of rows whose card has no earlier row."""
         terms, new_card_count, order = np.full(len(rows), np.nan), 0, rows["key"].argsort()
-        for start in range(0, len(rows), ROWS_PER_STEP):
-            if start:
+        rows = rows.take(order)  # So a step has few cards.
+        for step in self._split_queries(rows):
+            if step.start:
                 yield
             if (fit := self._fit) and fit.trees:
-                part = rows[indexes := order[start:][:ROWS_PER_STEP]]  # It has few cards.
-                queries = select_history(part, self._table.merchant_field)
-                history, day_counts = self._history.compute_features(queries, *batch)
+                queries = select_history(part := rows[step], self._table.merchant_field)
+                history, days = self._history.compute_features(queries, *batch)
                 frauds = self._labels.merchant_frauds
-                terms[indexes] = self._table.compute_terms(fit, part, history, day_counts, frauds)
+                terms[order[step]] = self._table.compute_terms(fit, part, history, days, frauds)
                 new_card_count += int((part["has_card"] & (history[:, :2] == 0).all(1)).sum())
         return terms, new_card_count
 
@@ -241,14 +256,13 @@ class LocalFeatureModel:
     def create_write_task(self) -> SegmentTask | None:
         return self._store.create_write_task(self._first_day)
 
-    def create_refit_task(
-        self, compute_parameters: Callable[[], Float32Array], wall_s: float
-    ) -> SegmentTask | None:
-        """Call only while no such task is running. `compute_parameters` has the local weights."""
+    def create_refit_task(self, wall_s: float) -> SegmentTask | None:
+        """Call only while no such task is running."""
         labels = self._labels
         if self._is_step_running:  # A read failed.
             self._fit_steps, self._is_step_running = None, False
-            self._fit_time_s = self._check_time_s = wall_s
+            self._check_time_s = wall_s
+            self._fit_time_s = self._fit_start_s and wall_s
         merge_interval_s = len(labels.merged) / STATEMENT_DTYPE.itemsize / MERGED_STATEMENTS_PER_S
         if labels.new and abs(wall_s - self._merge_time_s) >= merge_interval_s:
             self._merge_time_s = wall_s
@@ -257,19 +271,26 @@ class LocalFeatureModel:
         if self._fit_steps is None:
             if not self.is_used or abs(wall_s - self._check_time_s) < BULK_INTERVAL_S:
                 return None
-            self._check_time_s, parameters = wall_s, compute_parameters()
-            if not self._is_fit_due(parameters, abs(wall_s - self._fit_time_s)):
+            self._check_time_s = wall_s
+            if not self._history.indexes[0].bucket_limit:
+                self._fit_steps = self._start_load()
+            elif self._is_fit_due(abs(wall_s - self._fit_time_s)):
+                self._fit_steps, self._fit_start_s = self._start_fit(), wall_s
+            else:
                 return None
-            self._fit_steps, self._fit_start_s = self._start_fit(parameters), wall_s
-        self._is_step_running, self._fit_time_s, self._check_time_s = True, wall_s, wall_s
+        if self._fit_start_s:  # A load delays no first fit.
+            self._fit_time_s = wall_s
+        self._is_step_running, self._check_time_s = True, wall_s
         return partial(self._run_steps, self._fit_steps)
 
-    def update_model(self, parameters: Float32Array | None) -> None:
-        """For replays: on this thread, apply the labels, and with `parameters` fit the trees."""
+    def merge_labels(self) -> None:
+        """For replays: apply the labels on this thread."""
         self._labels.merge_statements(bytes(self._labels.new), 0)()
-        self._history.remove_scored_rows()
-        if parameters is not None:
-            next(filter(None, self._start_fit(parameters)))()
+
+    def update_model(self) -> None:
+        """For replays: apply the labels and fit the trees on this thread."""
+        self.merge_labels()
+        _finish_steps(self._start_fit())
 
     def create_checkpoint(self) -> tuple[LocalFeatureState, list[int]]:
         """Return the state, and the ids of the segments that no state or fit needs any more."""
@@ -280,33 +301,29 @@ class LocalFeatureModel:
         state = LocalFeatureState(
             stores,
             self._labels.merged + self._labels.new,
-            self._history.remove_scored_rows().tobytes(),
+            self._history.get_scored_rows().tobytes(),
             self._history.newest_time_s,
             self._fit,
             tuple(self._change_counts.tolist()),
             self._resent_days,
+            dict(self._history.card_counts),
         )
         return state, obsolete_ids
 
     def get_status(self) -> LocalFeatureStatus | None:
         if not self.is_used:
             return None
-        fit, indexes = self._fit, self._history.indexes
+        fit = self._fit
         sizes = fit and (len(fit.trees) // TREE_DTYPE.itemsize, fit.row_count, fit.fraud_count)
         return LocalFeatureStatus(
             *(sizes or (0, 0, 0)),
             int(self._change_counts.sum()),
-            sum(index.row_count for index in indexes),
-            indexes[0].key_limit / 2**64,
+            self._history.row_count,
+            self._history.bucket_limit / BUCKET_COUNT,
             *self._score_counts.tolist(),
         )
 
-    def _create_index(self) -> CardIndex:
-        if self._store.count_rows() <= MAX_FULLY_INDEXED_ROW_COUNT:
-            return CardIndex()
-        return CardIndex(self._history.newest_time_s - INDEXED_DAY_COUNT * DAY_S)
-
-    def _is_fit_due(self, parameters: Float32Array, age_s: float) -> bool:
+    def _is_fit_due(self, age_s: float) -> bool:
         checked_count, self._checked_count = self._checked_count, self._change_counts.sum()
         duration_s = abs(self._fit_time_s - self._fit_start_s)
         if checked_count != self._checked_count and age_s < duration_s / MAX_FIT_TIME_SHARE:
@@ -314,53 +331,86 @@ class LocalFeatureModel:
         sizes = self._store.count_rows(), len(self._labels.fraud_ids)
         bulk_counts = np.minimum(BULK_SHARE * np.array(sizes), MAX_FULLY_INDEXED_ROW_COUNT)
         is_old = age_s >= FIT_INTERVAL_S + sizes[0] / FITTED_ROWS_PER_S
-        if (self._change_counts > (0 if is_old else bulk_counts)).any():
-            return True
-        if (fit := self._fit) is None:
-            return False
-        indexes = np.frombuffer(fit.probe_indexes, "<u2").reshape(-1, self._layout.field_count)
-        changes = self._table.sum_offsets(parameters, indexes) - np.frombuffer(fit.probe_offsets)
-        return bool(changes.std() > BULK_LOGIT_DEVIATION)
+        return bool((self._change_counts > (0 if is_old else bulk_counts)).any())
 
-    def _start_fit(self, parameters: Float32Array) -> FitSteps:
+    def _find_index_start(self, card_counts: Counter[int], row_count: int) -> float:
+        days = find_covered_days(card_counts)
+        if row_count <= MAX_FULLY_INDEXED_ROW_COUNT or len(days) <= INDEXED_DAY_COUNT:
+            return -math.inf
+        return float(days[-INDEXED_DAY_COUNT] * DAY_S)
+
+    def _start_load(self) -> FitSteps:
+        """Index the stored rows. Until then, no card gets a term."""
+        self._history.start_index()
+        index = CardIndex(
+            self._find_index_start(self._history.card_counts, self._store.count_rows())
+        )
+        first_day = int(max(0, index.start_s / DAY_S - 1))  # A row arrives at most a day early.
+        cards = self._store.read_cards(self._layout, first_day)
+
+        def generate_steps() -> FitSteps:
+            for rows in cards:
+                index.add_cards(
+                    self._select_card_rows(rows[select_copies(rows, self._resent_days)])
+                )
+                if index.bucket_limit < BUCKET_COUNT:
+                    break
+                yield None
+            yield partial(self._history.replace_index, index)
+
+        return generate_steps()
+
+    def _start_fit(self) -> FitSteps:
         self._history.start_index()
         counted, cards = (self._store.read_cards(self._layout, self._first_day) for _ in range(2))
-        index = self._create_index()
-        row_count, change_counts = self._store.count_rows(), self._change_counts.copy()
+        old_card_counts, change_counts = (
+            self._history.card_counts.copy(),
+            self._change_counts.copy(),
+        )
         labels, table = LabelTable(b""), self._table
         statements = self._labels.merged + self._labels.new
 
         def generate_steps() -> FitSteps:
             labels.merge_statements(statements, 0)()
-            counts = np.zeros((2, DAY_LIMIT), int)  # of original and of resent rows
-            for rows in counted:
-                np.add.at(counts, (1 * find_resent_rows(rows), compute_event_days(rows)), 1)
-                yield None
-            resent_days = find_resent_days(*counts)
-            sampler = Sampler(row_count, labels.fraud_ids, resent_days)
+            row_count, resent_days, card_counts = yield from count_stored_rows(counted)
+            index = CardIndex(self._find_index_start(card_counts, row_count))
+            covered_days = find_covered_days(card_counts)
+            sampler = Sampler(row_count, labels.fraud_ids, resent_days, covered_days)
             for rows in cards:
                 rows = rows[select_copies(rows, resent_days)]
-                history = select_history(rows, table.merchant_field)
-                index.add_cards(history[rows["has_card"]])
-                sampler.add_cards(rows, history)
+                index.add_cards(self._select_card_rows(rows))
+                sampler.add_cards(rows, select_history(rows, table.merchant_field))
                 yield None
-            fit = yield from fit_trees(sampler, table, parameters, labels.merchant_frauds)
+            fit = yield from fit_trees(sampler, table, labels.merchant_frauds)
+            old_indexes = self._history.indexes[:-1]
 
             def apply_fit() -> None:
                 self._history.replace_index(index)
-                self._fit, self._fit_steps, self._resent_days = fit, None, resent_days
+                self._history.card_counts = (
+                    self._history.card_counts - old_card_counts + card_counts
+                )
+                self._fit, self._resent_days = fit, resent_days
                 self._change_counts -= change_counts
 
             yield apply_fit
+            for old_index in old_indexes:  # On the event loop, this would take time for each row.
+                while old_index.buckets:
+                    old_index.buckets.popitem()
 
         return generate_steps()
 
     def _run_steps(self, steps: FitSteps) -> Callable[[], None]:
-        apply_fit = next(filter(None, islice(steps, STEPS_PER_TASK)), None)
+        step_count, result = 0, None
+        for result in islice(steps, STEPS_PER_TASK):
+            step_count += 1
+            if result:
+                break
 
         def apply_result() -> None:
             self._is_step_running = False
-            if apply_fit:
-                apply_fit()
+            if result:
+                result()
+            elif step_count < STEPS_PER_TASK:
+                self._fit_steps = None
 
         return apply_result

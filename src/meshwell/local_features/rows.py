@@ -118,5 +118,12 @@ def select_copies(rows: Rows, resent_days: Sequence[int]) -> IntArray:
     return np.sort(order[np.unique(rows["id"][order], return_index=True)[1]])
 
 
+def select_latest_rows(rows: Rows, max_row_count: int) -> Rows:
+    """Return each card's latest `max_row_count` rows, in their order."""
+    order = np.lexsort((rows["key"], rows["time_s"], cards := rows["key"] >> 24))
+    is_old = cards[order[:-max_row_count]] == cards[order[max_row_count:]]
+    return np.delete(rows, order[:-max_row_count][is_old])
+
+
 def has_local_values(rows: Rows) -> BoolArray:
     return np.asarray(rows["has_card"] | ~np.isnan(rows["values"]).all(1))

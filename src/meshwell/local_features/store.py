@@ -4,26 +4,33 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from meshwell.local_features.rows import Layout
+from meshwell.local_features.rows import Layout, select_latest_rows
 from meshwell.storage.segments import SegmentDirectory, SegmentTask
 from meshwell.storage.transaction_segments import Rows, merge_rows
 from meshwell.storage.transaction_store import TransactionStore, TransactionStoreState
 
 StoreStates = list[tuple[Layout, TransactionStoreState]]
 PART_ROW_COUNT = 50_000
+MAX_READ_CARD_ROW_COUNT = 32_768  # A read yields only a card's latest rows, with their copies.
+
+
+def _limit_cards(data: bytearray, dtype: np.dtype[np.void]) -> Rows:
+    rows, count = np.frombuffer(data, dtype), MAX_READ_CARD_ROW_COUNT
+    cards = rows["key"] >> 24
+    return select_latest_rows(rows, count) if (cards[count:] == cards[:-count]).any() else rows
 
 
 def _group_cards(parts: Iterator[Rows], dtype: np.dtype[np.void]) -> Iterator[Rows]:
-    """Yield `parts` again, so that no card is split between two."""
-    data = bytearray()
+    """Yield `parts` again, so that no card is split between two. Each yield takes bounded work."""
+    data, kept_bytes = bytearray(), 0
     for part in parts:
         data += part.tobytes()
-        if len(data) >= PART_ROW_COUNT * dtype.itemsize:
-            cards = np.frombuffer(data, dtype)["key"] >> 24
-            if end := int(cards.searchsorted(cards[-1])) * dtype.itemsize:
-                yield np.frombuffer(data[:end], dtype)
-                data = data[end:]
-    yield np.frombuffer(data, dtype)
+        if len(data) - kept_bytes >= PART_ROW_COUNT * dtype.itemsize:
+            rows = _limit_cards(data, dtype)
+            cards = rows["key"] >> 24
+            yield rows[: (end := cards.searchsorted(cards[-1]))]
+            kept_bytes = len(data := bytearray(rows[end:].tobytes()))
+    yield _limit_cards(data, dtype)
 
 
 class LocalRowStore:

@@ -1,18 +1,18 @@
-"""Fits the trees to the stored rows. The fit depends on their set and on the local weights."""
+"""Fits the trees to the stored rows. The fit depends only on their set and their labels."""
 
-from collections.abc import Generator
+from collections.abc import Generator, Iterator
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import BoolArray, Float32Array, Float64Array, IndexArray, IntArray
+from meshwell.arrays import BoolArray, Float32Array, Float64Array, IntArray
 from meshwell.features import FeatureSpec, compute_probabilities
-from meshwell.local_features.history import MerchantFrauds, compute_history, count_covered_days
+from meshwell.local_features.coverage import HISTORY_DAY_COUNT, count_covered_days
+from meshwell.local_features.history import MerchantFrauds, compute_history
 from meshwell.local_features.labels import find_members
 from meshwell.local_features.rows import (
-    DAY_S,
     Layout,
     compute_event_days,
     find_resent_rows,
@@ -23,11 +23,14 @@ from meshwell.local_features.trees import TREE_DTYPE, add_trees, boost_trees, fi
 from meshwell.storage.transaction_segments import Rows
 
 MAX_CONTROL_COUNT, MAX_FRAUD_COUNT, MIN_FRAUD_COUNT = 300_000, 30_000, 30
+MAX_TRAINED_CARD_ROW_COUNT = 10_000  # the latest. A read has three copies of their history.
 FOLD_COUNT = 3  # of the cards. Each is held out from one sequence of trees.
 MAX_CLUSTER_FRAUD_COUNT = 20  # The frauds of one card, or of one merchant's day, weigh no more.
 PERIOD_COUNT, OFFSET_STEP_COUNT = 32, 12
+OFFSET_RIDGE, FIELD_RIDGE = 0.1, 10.0
+STATISTICS_GROWTH = 1 / 16  # of the earlier rows, after which their statistics are updated
 MIN_CATEGORY_ROW_COUNT, PRIOR_FRAUD_COUNT = 100, 5.0
-PROBE_ROW_COUNT, MERCHANT_FEATURE_COUNT = 200, 5
+MERCHANT_FEATURE_COUNT = 5
 MIN_CARD_SHARE = 0.25  # of the rows, which may also have an earlier copy without their card
 MIN_MISSING_SHARE = 0.001  # of the rows. A column that is missing in fewer is needed for a score.
 
@@ -36,6 +39,9 @@ def find_merchant_field(spec: FeatureSpec) -> int:
     """Return the index of the largest open categorical field, or 0 if none has 100 parameters."""
     sizes = [x.parameter_count * (len(x.columns) == 1 and not x.codes) for x in spec.fields]
     return int(np.argmax([99, *sizes]))
+
+
+Statistics = tuple[IntArray, Float32Array, Float32Array]  # the three arrays of `Fit`
 
 
 class Sample(NamedTuple):
@@ -57,8 +63,6 @@ class Fit(msgspec.Struct, frozen=True, array_like=True):
     merchant_shares: bytes  # of the rows, by parameter
     edges: bytes
     trees: bytes
-    probe_indexes: bytes  # of some rows
-    probe_offsets: bytes  # their `sum_offsets`
     is_required: bytes  # for each local column
 
 
@@ -67,7 +71,7 @@ class FeatureTable:
 
     def __init__(self, spec: FeatureSpec, layout: Layout) -> None:
         self.layout, self.merchant_field = layout, find_merchant_field(spec)
-        fields = dict(enumerate(spec.fields, 1))
+        self._parameter_count, fields = spec.parameter_count, dict(enumerate(spec.fields, 1))
         self._fields = [
             i for i, x in fields.items() if len(x.columns) == 1 and i != self.merchant_field
         ]
@@ -79,15 +83,18 @@ class FeatureTable:
         self,
         rows: Rows,
         history: Float32Array,
-        day_counts: Float64Array,
+        covered_days: IntArray,
         frauds: MerchantFrauds,
-        merchant_shares: Float32Array,
+        shares: Float32Array,
     ) -> tuple[Float32Array, IntArray]:
-        """Return the features, and a key for each value of a categorical one."""
+        """Return the features, and a key for each value of a categorical one.
+
+        `shares` has, by row, its merchant's share of the earlier rows.
+        """
         times_s, merchants = rows["time_s"], rows["indexes"][:, self.merchant_field]
-        daily_counts = history[:, 1] / np.maximum(1, day_counts)
+        day_counts = covered_days.searchsorted(compute_event_days(rows)).clip(1, HISTORY_DAY_COUNT)
+        daily_counts = history[:, 1] / day_counts
         velocities = (history[:, 0] + 0.5) / (daily_counts + 0.5)
-        shares = merchant_shares[merchants]
         counts = frauds.count_frauds(merchants, times_s)
         columns = rows["indexes"][:, self._fields], rows["values"], rows["amount"], history
         merchant_columns = shares, *counts, *(count / shares for count in counts)
@@ -95,34 +102,62 @@ class FeatureTable:
         keys = np.nan_to_num(values[:, self.category_indexes], nan=2**24).astype(np.int64)
         return values, keys + (self.category_indexes << 32)
 
-    def set_category_ratios(
-        self, values: Float32Array, keys: IntArray, known_keys: IntArray, ratios: Float32Array
-    ) -> None:
-        """`known_keys` ends with one that no value has."""
-        indexes = known_keys.searchsorted(keys)
-        values[:, self.category_indexes] = np.where(known_keys[indexes] == keys, ratios[indexes], 1)
+    def create_training_columns(
+        self, sample: Sample, covered_days: IntArray, frauds: MerchantFrauds
+    ) -> tuple[Float32Array, Statistics]:
+        """Return the features, and the statistics of all rows, which a scored row reads.
 
-    def sum_offsets(self, parameters: Float32Array, indexes: IndexArray) -> Float64Array:
-        return np.asarray(np.delete(parameters[indexes], self.merchant_field, 1).sum(1, np.float64))
+        No feature of a row depends on its own label, or on a later row.
+        """
+        rows, weights = sample.rows, sample.weights
+        merchants = rows["indexes"][:, self.merchant_field]
+        shares, counts = np.empty(len(rows), "<f4"), np.zeros(self._parameter_count)
+        for part in (parts := _split_by_time(rows)):
+            merchant_shares = counts / max(1, counts.sum()) + 1 / (counts > 0).sum().clip(1)
+            shares[part] = merchant_shares[merchants[part]]
+            np.add.at(counts, merchants[part], weights[part])
+        values, keys = self.create_columns(rows, sample.history, covered_days, frauds, shares)
+        known_keys, key_counts = np.unique(keys, return_counts=True)
+        known_keys = np.append(known_keys[key_counts >= MIN_CATEGORY_ROW_COUNT], 2**62)
+        categories = _find_categories(known_keys, keys)
+        weights = weights * (
+            _rank_in_clusters(sample, self.merchant_field) < MAX_CLUSTER_FRAUD_COUNT
+        )
+        terms = np.stack([np.ones(len(rows)), weights, weights * sample.labels])
+        sums, totals = np.zeros((3, len(known_keys))), np.zeros(3)
+        for part in parts:
+            expected = sums[1] * totals[2] / max(1, totals[1])
+            ratios = (PRIOR_FRAUD_COUNT + sums[2]) / (PRIOR_FRAUD_COUNT + expected)
+            ratios[sums[0] < MIN_CATEGORY_ROW_COUNT] = ratios[-1] = 1
+            values[part[:, None], self.category_indexes] = ratios[categories[part]]
+            totals += terms[:, part].sum(1)
+            for category_sums, row_terms in zip(sums, terms[:, part], strict=True):
+                np.add.at(category_sums, categories[part].ravel(), row_terms.repeat(keys.shape[1]))
+        return values, (
+            known_keys.astype("<i8"),
+            ratios.astype("<f4"),
+            merchant_shares.astype("<f4"),
+        )
 
     def compute_terms(
         self,
         fit: Fit,
         rows: Rows,
         history: Float32Array,
-        day_counts: Float64Array,
+        covered_days: IntArray,
         frauds: MerchantFrauds,
     ) -> Float64Array:
         """Return NaN for a row that lacks something which the training rows had."""
-        shares = np.frombuffer(fit.merchant_shares, "<f4")
-        values, keys = self.create_columns(rows, history, day_counts, frauds, shares)
-        ratios = np.frombuffer(fit.category_ratios, "<f4")
-        self.set_category_ratios(values, keys, np.frombuffer(fit.category_keys, "<i8"), ratios)
+        shares = np.frombuffer(fit.merchant_shares, "<f4")[rows["indexes"][:, self.merchant_field]]
+        values, keys = self.create_columns(rows, history, covered_days, frauds, shares)
+        categories = _find_categories(np.frombuffer(fit.category_keys, "<i8"), keys)
+        values[:, self.category_indexes] = np.frombuffer(fit.category_ratios, "<f4")[categories]
         bins = find_bins(values, np.frombuffer(fit.edges, "<f4").reshape(values.shape[1], -1))
         is_absent = np.isnan(rows["values"]) & np.frombuffer(fit.is_required, bool)
         is_complete = has_local_values(rows) & ~is_absent.any(1)
         if fit.min_covered_day_count is not None:
-            is_complete &= rows["has_card"] & (day_counts >= fit.min_covered_day_count)
+            is_complete &= rows["has_card"] & ~np.isnan(history[:, 0])
+            is_complete &= count_covered_days(rows, covered_days) >= fit.min_covered_day_count
         terms = np.where(is_complete, 0, np.nan)
         return add_trees(bins, np.frombuffer(fit.trees, TREE_DTYPE), terms)
 
@@ -131,13 +166,16 @@ class Sampler:
     """Selects rows by a hash of their ids."""
 
     def __init__(
-        self, row_count: int, fraud_ids: NDArray[np.uint64], resent_days: list[int]
+        self,
+        row_count: int,
+        fraud_ids: NDArray[np.uint64],
+        resent_days: list[int],
+        covered_days: IntArray,
     ) -> None:
         intervals = row_count / MAX_CONTROL_COUNT, len(fraud_ids) / MAX_FRAUD_COUNT
         self._rates, self._fraud_ids = 1 / np.maximum(1, intervals), fraud_ids
-        self._resent_days = resent_days
+        self._resent_days, self.covered_days = resent_days, covered_days
         self._parts: list[Sample] = []
-        self.days: set[float] = set()  # on which there are rows with cards
 
     def add_cards(self, rows: Rows, history: Rows) -> None:
         """`rows` has all rows of its cards. Only a day's resent rows train, or only the others."""
@@ -145,9 +183,11 @@ class Sampler:
         rates, card_rows = self._rates[labels.view(np.uint8)], history[rows["has_card"]]
         is_kept = rows["id"] % 2**32 < rates * 2**32
         is_kept &= find_resent_rows(rows) == np.isin(compute_event_days(rows), self._resent_days)
-        features = compute_history(history[is_kept], card_rows)
-        self._parts.append(Sample(rows[is_kept], features, labels[is_kept], 1 / rates[is_kept]))
-        self.days.update(np.unique(card_rows["time_s"] // DAY_S).tolist())
+        arguments = card_rows, self.covered_days, MAX_TRAINED_CARD_ROW_COUNT
+        features = compute_history(history[is_kept], *arguments)
+        indexes = np.flatnonzero(is_kept)[is_complete := ~np.isnan(features[:, 0])]
+        part = rows[indexes], features[is_complete], labels[indexes], 1 / rates[indexes]
+        self._parts.append(Sample(*part))
 
     def take_sample(self) -> Sample:
         parts, self._parts = self._parts, []
@@ -156,11 +196,43 @@ class Sampler:
         return Sample._make(column[indexes] for column in sample)
 
 
+def _find_categories(known_keys: IntArray, keys: IntArray) -> IntArray:
+    """Return indexes into `known_keys`, whose last entry stands for all keys that it lacks."""
+    indexes = known_keys.searchsorted(keys)
+    return np.where(known_keys[indexes] == keys, indexes, len(known_keys) - 1)
+
+
+def _split_by_time(rows: Rows) -> list[IntArray]:
+    """Return the indexes of consecutive parts, whose starts depend on no later row.
+
+    The last part is empty, so that all rows precede it.
+    """
+    ends = [MIN_CATEGORY_ROW_COUNT]
+    while ends[-1] < len(rows):
+        ends.append(ends[-1] + round(STATISTICS_GROWTH * ends[-1]))
+    return np.split(rows["time_s"].argsort(kind="stable"), ends)
+
+
+def _list_clusters(frauds: Rows, merchant_field: int) -> list[IntArray]:
+    merchant_days = compute_event_days(frauds) * 2**16 + frauds["indexes"][:, merchant_field]
+    return [(frauds["key"] >> 24).astype(np.int64), merchant_days]
+
+
+def _rank_in_clusters(sample: Sample, merchant_field: int) -> IntArray:
+    """Return for each fraud the number of earlier ones in its card or merchant's day, else 0."""
+    ranks, indexes = np.zeros(len(sample.rows), int), np.flatnonzero(sample.labels)
+    for clusters in _list_clusters(frauds := sample.rows[indexes], merchant_field):
+        clusters = clusters[order := np.lexsort((frauds["time_s"], clusters))]
+        np.maximum.at(
+            ranks, indexes[order], np.arange(len(order)) - clusters.searchsorted(clusters)
+        )
+    return ranks
+
+
 def _limit_clusters(sample: Sample, merchant_field: int) -> Float64Array:
     """Return weights under which no flood decides the trees."""
-    weights, frauds = sample.weights.copy(), sample.rows[sample.labels]
-    days, sizes = compute_event_days(frauds), np.ones(len(frauds))
-    for clusters in frauds["key"] >> 24, days * 2**16 + frauds["indexes"][:, merchant_field]:
+    weights, sizes = sample.weights.copy(), np.ones(sample.labels.sum())
+    for clusters in _list_clusters(sample.rows[sample.labels], merchant_field):
         _, indexes, counts = np.unique(clusters, return_inverse=True, return_counts=True)
         sizes = np.maximum(sizes, counts[indexes] / MAX_CLUSTER_FRAUD_COUNT)
     weights[sample.labels] /= sizes
@@ -168,26 +240,32 @@ def _limit_clusters(sample: Sample, merchant_field: int) -> Float64Array:
 
 
 def _fit_offsets(
-    logits: Float64Array, groupings: list[IntArray], labels: BoolArray, weights: Float64Array
-) -> Float64Array:
-    """Add to `logits` a term for each group of each grouping."""
-    terms = [np.zeros(groups.max() + 1) for groups in groupings]
-    for groups, group_terms in OFFSET_STEP_COUNT * list(zip(groupings, terms, strict=True)):
+    logits: Float64Array,
+    groupings: list[tuple[IntArray, float]],
+    labels: BoolArray,
+    weights: Float64Array,
+) -> Iterator[None]:
+    """Add to `logits` a term for each group of each grouping, which comes with its ridge."""
+    terms = [np.zeros(groups.max() + 1) for groups, _ in groupings]
+    for (groups, ridge), group_terms in OFFSET_STEP_COUNT * list(
+        zip(groupings, terms, strict=True)
+    ):
         probabilities = compute_probabilities(logits)
-        errors = np.bincount(groups, weights * (labels - probabilities)) - 0.1 * group_terms
-        curvatures = np.bincount(groups, weights * probabilities * (1 - probabilities)) + 0.1
+        errors = np.bincount(groups, weights * (labels - probabilities)) - ridge * group_terms
+        curvatures = np.bincount(groups, weights * probabilities * (1 - probabilities)) + ridge
         group_terms += (steps := (errors / curvatures).clip(-1, 1))
         logits += steps[groups]
-    return logits
+        yield
 
 
 def fit_trees(
-    sampler: Sampler, table: FeatureTable, parameters: Float32Array, frauds: MerchantFrauds
+    sampler: Sampler, table: FeatureTable, frauds: MerchantFrauds
 ) -> Generator[None, None, Fit | None]:
-    """Fit what the local weights `parameters` leave unexplained. Return None if rows are too few.
+    """Fit what the fields' own terms leave unexplained. Return None if rows are too few.
 
-    Their merchant terms contain the rows' own labels, and their level is today's. So the offsets
-    have terms for the frauds that were known at each row's time, and for its period, instead.
+    The offsets stand in for the local model, whose weights depend on the time of the fit. In place
+    of its merchant terms and its level, they have terms for the frauds that were known at each
+    row's time, and for its period.
     """
     sample = sampler.take_sample()
     if has_cards := bool(sample.rows["has_card"].sum() > MIN_CARD_SHARE * len(sample.rows)):
@@ -195,35 +273,24 @@ def fit_trees(
     else:
         sample.history[:] = np.nan
     rows, labels, merchant_field = sample.rows, sample.labels, table.merchant_field
-    folds = (rows["key"] >> 24).astype(np.int64) % FOLD_COUNT
+    periods = rows["time_s"].argsort(kind="stable").argsort() * PERIOD_COUNT // max(1, len(rows))
+    # The frauds of one card must share a fold. Without card ids, only their times group them.
+    folds = ((rows["key"] >> 24).astype(np.int64) if has_cards else periods) % FOLD_COUNT
     is_balanced = np.bincount(2 * folds + labels, minlength=2 * FOLD_COUNT).all()
     if not is_balanced or min(labels.sum(), (~labels).sum()) < MIN_FRAUD_COUNT:
         return None
     weights, indexes = _limit_clusters(sample, merchant_field), rows["indexes"]
-    counts = np.bincount(indexes[:, merchant_field], weights * ~labels, len(parameters))
-    shares = ((counts + counts.sum() / np.count_nonzero(counts)) / counts.sum()).astype("<f4")
-    day_counts = count_covered_days(rows["time_s"], sampler.days)
-    values, keys = table.create_columns(rows, sample.history, day_counts, frauds, shares)
     yield
-    known_keys, key_indexes, key_counts = np.unique(keys, return_inverse=True, return_counts=True)
-    rate, width = weights @ labels / weights.sum(), keys.shape[1]
-    observed, expected = (
-        PRIOR_FRAUD_COUNT + np.bincount(key_indexes.ravel(), (weights * x).repeat(width))
-        for x in (labels, rate)
-    )
-    is_common = key_counts >= MIN_CATEGORY_ROW_COUNT
-    known_keys = np.append(known_keys[is_common], 2**62).astype("<i8")
-    ratios = np.append((observed / expected)[is_common], 1).astype("<f4")
-    table.set_category_ratios(values, keys, known_keys, ratios)
+    values, statistics = table.create_training_columns(sample, sampler.covered_days, frauds)
+    yield
     edges = find_edges(values, np.where(labels, 1 / labels.sum(), 1 / (~labels).sum()))
     yield
     bins = find_bins(values, edges)
-    offsets = table.sum_offsets(parameters, indexes)
-    probes = indexes[:PROBE_ROW_COUNT], offsets[:PROBE_ROW_COUNT].copy()
-    periods = rows["time_s"].argsort(kind="stable").argsort() * PERIOD_COUNT // len(rows)
-    groupings = [2 * periods + find_resent_rows(rows), *bins[:, -MERCHANT_FEATURE_COUNT:].T // 4]
-    offsets -= np.log(weights @ np.exp(offsets) / (weights @ labels))
-    offsets = _fit_offsets(offsets, groupings, labels, weights)
+    context = 2 * periods + find_resent_rows(rows), *bins[:, -MERCHANT_FEATURE_COUNT:].T // 4
+    fields = np.delete(indexes, [0, merchant_field], 1).T.astype(int)
+    groupings = [*((x, OFFSET_RIDGE) for x in context), *((x, FIELD_RIDGE) for x in fields)]
+    offsets = np.full(len(rows), np.log(weights @ labels / weights.sum()))
+    yield from _fit_offsets(offsets, groupings, labels, weights)
     held_logits, parts = offsets.copy(), []
     for is_held in (folds == fold for fold in range(FOLD_COUNT)):
         parts.append((yield from boost_trees(bins, labels, weights, offsets, is_held)))
@@ -233,12 +300,15 @@ def fit_trees(
     yield
     # The trees rate new frauds lower than their own, so those that were held out set the level.
     logits = np.where(labels, held_logits, add_trees(bins, trees, offsets))
-    trees["leaf"][:1] += _fit_offsets(logits.copy(), [0 * periods], labels, weights)[0] - logits[0]
+    first_logit = logits[0]
+    yield from _fit_offsets(logits, [(0 * periods, OFFSET_RIDGE)], labels, weights)
+    trees["leaf"][:1] += logits[0] - first_logit
     is_required = np.isnan(rows["values"]).mean(0) < MIN_MISSING_SHARE
+    day_counts = count_covered_days(rows, sampler.covered_days)
     return Fit(
         table.layout,
         float(np.sort(day_counts)[len(rows) // 2]) / 2 if has_cards else None,
         round(sample.weights.sum()),
         round(sample.weights[labels].sum()),
-        *(x.tobytes() for x in (known_keys, ratios, shares, edges, trees, *probes, is_required)),
+        *(x.tobytes() for x in (*statistics, edges, trees, is_required)),
     )

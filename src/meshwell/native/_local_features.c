@@ -14,13 +14,31 @@ typedef struct __attribute__((packed)) { /* HISTORY_DTYPE */
 
 typedef struct { double count, merchant_count, amount_count, sum, square_sum, max; } Window;
 
-static void compute_row(const Row *row, const Row *first, const Row *end, float *features) {
+/* The number of the sorted `days` that are below `day`. */
+static Py_ssize_t count_days(const Py_buffer *days, double day) {
+    const int64_t *first = days->buf, *end = first;
+    for (Py_ssize_t count = COUNT(*days, int64_t); count > 0; count /= 2)
+        if (end[count / 2] < day) end += count / 2 + 1, count--;
+    return end - first;
+}
+
+/* An age omits each whole day that is not among `covered_days` and has no row of the card. */
+static void compute_row(const Row *row, const Row *first, const Row *end, const Py_buffer *covered_days, float *features) {
     Window day = {0}, usual = {0};
     double hour_count = 0, week_max = NAN, gap_s = NAN, previous_amount = NAN;
-    for (const Row *other = Py_MAX(first, end - MAX_HISTORY_ROW_COUNT); other < end; other++) {
-        double age_s = row->time_s - other->time_s, amount = other->amount;
-        if (age_s >= HISTORY_S || (other->key == row->key && other->tag == row->tag)) continue;
-        gap_s = age_s, previous_amount = amount;
+    double later_day = floor(row->time_s / DAY_S), omitted_day_count = 0;
+    while (end > first) {
+        const Row *other = --end;
+        if (other->key == row->key && other->tag == row->tag) continue;
+        if (other->time_s < later_day * DAY_S) {
+            double next_day = floor(other->time_s / DAY_S) + 1;
+            if (next_day < later_day)
+                omitted_day_count += later_day - next_day - (count_days(covered_days, later_day) - count_days(covered_days, next_day));
+            later_day = next_day - 1;
+        }
+        double age_s = row->time_s - other->time_s - omitted_day_count * DAY_S, amount = other->amount;
+        if (age_s >= HISTORY_S) break;
+        if (isnan(gap_s)) gap_s = age_s, previous_amount = amount;
         Window *window = age_s < DAY_S ? &day : &usual;
         window->count++, window->merchant_count += other->merchant == row->merchant, hour_count += age_s < HOUR_S;
         if (!(amount > 0)) continue;
@@ -37,11 +55,13 @@ static void compute_row(const Row *row, const Row *first, const Row *end, float 
 }
 
 static PyObject *compute_history(PyObject *self, PyObject *args) {
-    BUFFER(queries); BUFFER(history); BUFFER(features);
+    BUFFER(queries); BUFFER(history); BUFFER(covered_days); BUFFER(features);
     uint64_t card_mask;
-    if (!PyArg_ParseTuple(args, "y*y*Kw*", &queries, &history, &card_mask, &features)) return NULL;
-    REQUIRE(COUNT(features, float) == FEATURE_COUNT * COUNT(queries, Row));
+    Py_ssize_t max_later_count;
+    if (!PyArg_ParseTuple(args, "y*y*y*Knw*", &queries, &history, &covered_days, &card_mask, &max_later_count, &features)) return NULL;
+    REQUIRE(COUNT(features, float) == FEATURE_COUNT * COUNT(queries, Row) && max_later_count >= 0);
     const Row *rows = history.buf;
+    PyThreadState *thread_state = COUNT(queries, Row) > 1024 ? PyEval_SaveThread() : NULL;
     for (Py_ssize_t i = 0; i < COUNT(queries, Row); i++) {
         const Row *query = (const Row *)queries.buf + i, *end = rows, *first;
         uint64_t card = query->key & card_mask;
@@ -49,9 +69,11 @@ static PyObject *compute_history(PyObject *self, PyObject *args) {
             uint64_t other_card = end[count / 2].key & card_mask;
             if (other_card < card || (other_card == card && end[count / 2].time_s < query->time_s)) end += count / 2 + 1, count--;
         }
+        if (COUNT(history, Row) - (end - rows) > max_later_count && (end[max_later_count].key & card_mask) == card) continue;
         for (first = end; first > rows && end - first < MAX_HISTORY_ROW_COUNT && (first[-1].key & card_mask) == card;) first--;
-        compute_row(query, first, end, (float *)features.buf + FEATURE_COUNT * i);
+        compute_row(query, first, end, &covered_days, (float *)features.buf + FEATURE_COUNT * i);
     }
+    if (thread_state) PyEval_RestoreThread(thread_state);
     Py_RETURN_NONE;
 }
 

@@ -148,7 +148,7 @@ def _check_local_features(status: LocalFeatureStatus) -> Iterator[str]:
         )
     if status.indexed_card_share < 1:
         share = status.indexed_card_share
-        yield f"only {share:.0%} of the cards are within the memory limit, and readable"
+        yield f"only {share:.0%} of the cards are loaded, readable and within the memory limit"
 
 
 def list_model_warnings(pinned_id: str | None, history_error: str | None) -> list[StatusWarning]:

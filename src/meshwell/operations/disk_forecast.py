@@ -7,7 +7,7 @@ from typing import Any
 from meshwell.config import Alliance, MemberConfig
 from meshwell.config.member import DAY_S
 from meshwell.features import RowKind
-from meshwell.local_features.history import HISTORY_DTYPE, MAX_INDEXED_ROW_COUNT
+from meshwell.local_features.card_index import HISTORY_DTYPE, MAX_INDEXED_ROW_COUNT
 from meshwell.local_features.model import INDEXED_DAY_COUNT
 from meshwell.local_features.rows import Layout
 from meshwell.node.served_models import HISTORY_FILE_NAME

@@ -52,8 +52,9 @@ class MemberModel:
         logits = self._local_model.compute_logits(snapshot, batch.indexes)
         if self._history.local_codes is None:
             return logits
-        weights = None if self._is_fitted else self._local_model.compute_weights(snapshot)
-        self._local_features.update_model(weights)
+        self._local_features.merge_labels()
+        if not self._is_fitted:
+            self._local_features.update_model()
         self._is_fitted = True
         steps = self._local_features.score_rows(self._add_local_codes(batch, rows), ARRIVAL_S)
         return logits + np.nan_to_num(finish_steps(steps))
