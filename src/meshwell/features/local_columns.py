@@ -4,10 +4,10 @@ import math
 from array import array
 from collections.abc import Mapping
 
-from meshwell.features.batch import CARD_COLUMN, ROW_COLUMNS
+from meshwell.features.batch import CARD_COLUMN, ROW_COLUMNS, PackedBatch
 from meshwell.features.categories import CategoryRule
 from meshwell.features.errors import FeatureSpecError
-from meshwell.features.rules import ColumnRule, NumberRule
+from meshwell.features.rules import MISSING_CODE, ColumnRule, NumberRule
 from meshwell.features.spec import FeatureSpec, Field, require_distinct_names
 from meshwell.features.transactions import IdRule
 
@@ -30,6 +30,24 @@ class ValueRule(NumberRule):
     def compute_code(self, value: float | None) -> int:
         (bits,) = array("I", array("f", [math.nan if value is None else value]).tobytes())
         return bits << 32 | super().compute_code(value)
+
+
+_MISSING_NUMBER_CODE = ValueRule(Field(("value",), edges=(0.0,)), False).compute_code(None)
+
+
+def select_stated_codes(rows: PackedBatch) -> bytes:
+    """Return the codes of the exact amount and of each local column in which a row has a value.
+
+    Return no bytes if there is no such column. So a column that `rows` lack changes nothing.
+    """
+    if not (size := 8 * rows.row_count) or not (codes := rows.local_codes):
+        return b""
+    _, _, amounts, cards, *columns = (codes[i : i + size] for i in range(0, len(codes), size))
+    missing = [
+        (array("Q", [x]) * rows.row_count).tobytes() for x in (MISSING_CODE, _MISSING_NUMBER_CODE)
+    ]
+    stated = b"".join(column for column in columns if column not in missing)
+    return amounts + cards + stated if stated or cards != bytes(size) else b""
 
 
 def list_local_columns(column_types: Mapping[str, str]) -> LocalColumns:
