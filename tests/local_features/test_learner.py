@@ -63,10 +63,10 @@ class Member:
         self.network = Network(directory, member_count, has_transactions=False)
         self.restart_learner(**settings)
 
-    def restart_learner(self, local_columns=COLUMNS, card_key=KEY):
+    def restart_learner(self, local_columns=COLUMNS, card_key=KEY, **settings):
         self._encoder = RowEncoder(SPEC, local_columns=local_columns)
         self.learner = self.network.restart_learner(
-            0, local_columns=local_columns, card_key=card_key
+            0, local_columns=local_columns, card_key=card_key, **settings
         )
         self.model = self.learner.local_features
 

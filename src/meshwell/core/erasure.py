@@ -87,6 +87,8 @@ class Eraser:
 
     def _find_cards(self, rows: Rows, cards: KeyArray) -> Rows:
         is_found = np.isin(owners := rows["key"] & np.uint64(CARD_MASK), cards)
+        if rows.dtype != HISTORY_DTYPE:  # The key of a row without a card has the hash of its id.
+            is_found &= rows["has_card"]
         self._found_cards.update(owners[is_found].tolist())
         return is_found
 

@@ -6,6 +6,7 @@ Training and scoring call the same functions. The result depends on the set of r
 
 from collections import Counter
 from collections.abc import Callable, Iterable
+from functools import partial
 from itertools import islice
 from typing import NamedTuple
 
@@ -128,9 +129,13 @@ class CardHistory:
     def replace_index(self, index: CardIndex) -> None:
         self.indexes[:-1] = [index]
 
+    def limit_newest_time(self, wall_s: float) -> None:
+        """Call with the present time, so that a row from a fast clock expires no scored row."""
+        self.newest_time_s = min(self.newest_time_s, wall_s)
+
     def add_rows(self, history: Rows, arrival_s: float) -> None:
-        newest_time_s = min(arrival_s, float(history["time_s"].max(initial=0)))
-        self.newest_time_s = max(self.newest_time_s, newest_time_s)
+        self.newest_time_s = max(self.newest_time_s, float(history["time_s"].max(initial=0)))
+        self.limit_newest_time(arrival_s)
         self.indexes[-1].add_rows(history)
         self.card_counts.update(count_cards(history))
         excess_count = min(self.row_count - MAX_INDEXED_ROW_COUNT, 2 * len(history))
@@ -139,13 +144,12 @@ class CardHistory:
         if buckets := self._scored.buckets:  # Those that changed longest ago are first.
             self._update_scored_rows(
                 [*islice(buckets, SWEPT_BUCKET_COUNT), *list_buckets(history)],
-                lambda rows: select_pending_rows(self._select_unexpired_rows(rows), history),
+                partial(self._select_pending_rows, ingested=history),
             )
 
     def add_scored_rows(self, history: Rows) -> bool:
         """Return False if no more fit, so that later scores would lack them."""
-        history = self._select_unexpired_rows(history)
-        history = select_pending_rows(history, self._get_ingested_rows(history))
+        history = self._select_pending_rows(history, self._get_ingested_rows(history))
         known_rows = self._scored.get_rows(history)
         history = history[~np.isin(history.view(ROW_BYTES), known_rows.view(ROW_BYTES))]
         is_complete = not len(history) or self._scored.row_count < MAX_SCORED_ROW_COUNT
@@ -156,8 +160,8 @@ class CardHistory:
             )
         return is_complete
 
-    def get_scored_rows(self) -> Rows:
-        return self._select_unexpired_rows(join_rows(self._scored.buckets.values()))
+    def encode_scored_rows(self) -> bytes:
+        return b"".join(self._scored.buckets.values())
 
     def count_step_rows(self, queries: Rows) -> int:
         """Return how many of the first `queries` one step can process."""
@@ -178,8 +182,7 @@ class CardHistory:
         All features are NaN for a row whose history is not in memory.
         """
         ingested = self._get_ingested_rows(queries, *batch)
-        scored = self._select_unexpired_rows(self._scored.get_rows(queries))
-        scored = select_pending_rows(scored, ingested)
+        scored = self._select_pending_rows(self._scored.get_rows(queries), ingested)
         rows = select_last_copies(join_rows([scored.tobytes(), ingested.tobytes()]))
         days = compute_event_days(queries)
         covered_days = self._find_covered_days(int(days.max()), *batch)
@@ -196,6 +199,12 @@ class CardHistory:
 
     def _select_unexpired_rows(self, scored: Rows) -> Rows:
         return scored.compress(scored["time_s"] > self.newest_time_s - MAX_FEED_LAG_S)
+
+    def _select_pending_rows(self, scored: Rows, ingested: Rows) -> Rows:
+        is_plausible = ingested["time_s"] <= self.newest_time_s + DAY_S  # not from a fast clock
+        return select_pending_rows(
+            self._select_unexpired_rows(scored), ingested.compress(is_plausible)
+        )
 
     def _update_scored_rows(self, buckets: Iterable[int], update: Callable[[Rows], Rows]) -> None:
         """Replace the scored rows of `buckets` by the result of `update`."""

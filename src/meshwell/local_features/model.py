@@ -22,6 +22,7 @@ from meshwell.local_features.rows import (
     DAY_S,
     REPLACING_SOURCE,
     RESENT_SOURCE,
+    UNUSED_SOURCE,
     Layout,
     LocalRows,
     compute_keyed_hashes,
@@ -107,9 +108,16 @@ class LocalFeatureModel:
         self._store = LocalRowStore(state.stores, directory, create_segment_id)
         self._obsolete_segment_ids: list[int] = []
         self._resent_days = state.resent_days
-        self._fit = state.fit if state.fit and state.fit.layout == self._layout else None
-        self._change_counts = np.array(state.change_counts)
-        if self._fit is not state.fit:
+        self._fit, self._change_counts = state.fit, np.array(state.change_counts)
+        self._fit_table = self._table
+        if state.fit and (layout := state.fit.layout) != self._layout:
+            self._fit_table = FeatureTable(spec, layout)  # The trees outlast appended fields.
+            has_same_merchant = self._fit_table.merchant_field == self._table.merchant_field
+            if not has_same_merchant or (layout.key_digest, layout.columns) != (
+                key_digest,
+                columns[1:],
+            ):
+                self._fit = None
             self._change_counts[0] = self._store.count_rows()
         self._fit_steps: FitSteps | None = None
         self._is_step_running, self._score_counts = False, np.zeros(3, int)
@@ -172,10 +180,12 @@ class LocalFeatureModel:
             rows["time_s"][is_timed] = encoded.transaction_times[is_timed]
             is_new = np.frombuffer(labels, np.uint8) == encoded.labels
             rows["key"][~is_new] |= RESENT_SOURCE if is_resent else REPLACING_SOURCE
-            is_new |= is_resent or is_replacement
-            rows = rows[has_local_values(rows) & is_new & (encoded.labels < LabelCode.FRAUD_REPORT)]
-            if len(rows):
-                self._store.add_rows(local.layout, rows)
+            is_used = is_new | (is_resent or is_replacement)
+            rows["key"][~is_used] |= UNUSED_SOURCE
+            is_stored = np.where(is_used, has_local_values(rows), rows["has_card"])
+            if (is_stored := is_stored & (encoded.labels < LabelCode.FRAUD_REPORT)).any():
+                self._store.add_rows(local.layout, rows[is_stored])
+            rows = rows[is_stored & is_used]
             self._change_counts[0] += len(rows)
             if local.layout.key_digest == self._layout.key_digest:
                 rows = rows[select_copies(rows, self._resent_days)]
@@ -205,7 +215,7 @@ class LocalFeatureModel:
     def score_arrivals(
         self, batch: PackedBatch, wall_s: float, indexes: IntArray
     ) -> Generator[None, None, tuple[IntArray, Float64Array]]:
-        """Return up to MAX_ARRIVAL_COUNT of the row `indexes`, and their terms. Nothing changes.
+        """Return up to MAX_ARRIVAL_COUNT of the row `indexes`, and their terms. No row stays.
 
         They are those with the lowest keys: a sample of the cards that no label affects.
         """
@@ -228,6 +238,7 @@ class LocalFeatureModel:
             yield slice(start, end)
 
     def _create_queries(self, batch: PackedBatch, wall_s: float) -> Rows:
+        self._history.limit_newest_time(wall_s)
         rows = create_rows(batch, self._layout, self._key, wall_s)
         rows["time_s"][np.isnan(rows["time_s"])] = wall_s  # for the merchant's frauds
         return rows
@@ -245,7 +256,7 @@ class LocalFeatureModel:
                 queries = select_history(part := rows[step], self._table.merchant_field)
                 history, days = self._history.compute_features(queries, *batch)
                 frauds = self._labels.merchant_frauds
-                terms[order[step]] = self._table.compute_terms(fit, part, history, days, frauds)
+                terms[order[step]] = self._fit_table.compute_terms(fit, part, history, days, frauds)
                 new_card_count += int((part["has_card"] & (history[:, :2] == 0).all(1)).sum())
         return terms, new_card_count
 
@@ -301,7 +312,7 @@ class LocalFeatureModel:
         state = LocalFeatureState(
             stores,
             self._labels.merged + self._labels.new,
-            self._history.get_scored_rows().tobytes(),
+            self._history.encode_scored_rows(),
             self._history.newest_time_s,
             self._fit,
             tuple(self._change_counts.tolist()),
@@ -389,7 +400,7 @@ class LocalFeatureModel:
                 self._history.card_counts = (
                     self._history.card_counts - old_card_counts + card_counts
                 )
-                self._fit, self._resent_days = fit, resent_days
+                self._fit, self._fit_table, self._resent_days = fit, table, resent_days
                 self._change_counts -= change_counts
 
             yield apply_fit

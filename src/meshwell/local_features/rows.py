@@ -18,6 +18,7 @@ DAY_S, DAY_LIMIT = 86_400, 2**16
 # sorted by key yields each card's rows together. The last 2 bits are the source of this copy.
 CARD_MASK, SOURCE_MASK = 2**64 - 2**24, 3
 REPLACING_SOURCE, RESENT_SOURCE = 1, 2  # The first copy has 0.
+UNUSED_SOURCE = 3  # Such a copy only lets an erasure of its card find its id.
 MIN_RESENT_SHARE, MIN_USUAL_DAY_SHARE = 0.5, 0.1
 
 

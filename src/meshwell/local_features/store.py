@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from meshwell.local_features.rows import Layout, select_latest_rows
+from meshwell.local_features.rows import SOURCE_MASK, UNUSED_SOURCE, Layout, select_latest_rows
 from meshwell.storage.segments import SegmentDirectory, SegmentTask
 from meshwell.storage.transaction_segments import Rows, merge_rows
 from meshwell.storage.transaction_store import TransactionStore, TransactionStoreState
@@ -53,7 +53,7 @@ class LocalRowStore:
         return sum(store.count_rows() for store in self.stores.values())
 
     def read_cards(self, layout: Layout, first_day: int) -> Iterator[Rows]:
-        """Return the present rows that arrived from `first_day` on, in parts with whole cards.
+        """Return the used rows that arrived from `first_day` on, in parts with whole cards.
 
         Any thread may iterate, and no segment may be deleted meanwhile.
         """
@@ -64,7 +64,11 @@ class LocalRowStore:
             for reader in store.create_readers(first_day)
         ]
         dtype = layout.create_dtype()
-        return _group_cards((x[x["day"] >= first_day] for x in merge_rows(readers, dtype)), dtype)
+        parts = (
+            rows.compress((rows["day"] >= first_day) & (rows["key"] & SOURCE_MASK != UNUSED_SOURCE))
+            for rows in merge_rows(readers, dtype)
+        )
+        return _group_cards(parts, dtype)
 
     def create_write_task(self, first_day: int) -> SegmentTask | None:
         return next(

@@ -1,6 +1,6 @@
 """Fits the trees to the stored rows. The fit depends only on their set and their labels."""
 
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.arrays import BoolArray, Float32Array, Float64Array, IntArray
-from meshwell.features import FeatureSpec, compute_probabilities
+from meshwell.features import FeatureSpec, Field, compute_probabilities
 from meshwell.local_features.coverage import HISTORY_DAY_COUNT, count_covered_days
 from meshwell.local_features.history import MerchantFrauds, compute_history
 from meshwell.local_features.labels import find_members
@@ -35,9 +35,9 @@ MIN_CARD_SHARE = 0.25  # of the rows, which may also have an earlier copy withou
 MIN_MISSING_SHARE = 0.001  # of the rows. A column that is missing in fewer is needed for a score.
 
 
-def find_merchant_field(spec: FeatureSpec) -> int:
+def find_merchant_field(fields: Sequence[Field]) -> int:
     """Return the index of the largest open categorical field, or 0 if none has 100 parameters."""
-    sizes = [x.parameter_count * (len(x.columns) == 1 and not x.codes) for x in spec.fields]
+    sizes = [x.parameter_count * (len(x.columns) == 1 and not x.codes) for x in fields]
     return int(np.argmax([99, *sizes]))
 
 
@@ -70,8 +70,10 @@ class FeatureTable:
     """Turns rows into the trees' features, for training and for scoring."""
 
     def __init__(self, spec: FeatureSpec, layout: Layout) -> None:
-        self.layout, self.merchant_field = layout, find_merchant_field(spec)
-        self._parameter_count, fields = spec.parameter_count, dict(enumerate(spec.fields, 1))
+        """Ignore the fields of `spec` that were appended after `layout`."""
+        fields = dict(enumerate(spec.fields[: layout.field_count - 1], 1))
+        self.layout, self.merchant_field = layout, find_merchant_field(list(fields.values()))
+        self._parameter_count = spec.parameter_count
         self._fields = [
             i for i, x in fields.items() if len(x.columns) == 1 and i != self.merchant_field
         ]

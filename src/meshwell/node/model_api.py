@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import Callable, Coroutine, Generator
 from typing import Any
 
@@ -69,7 +68,7 @@ class ModelApi:
         if not (can_score if name == "local" else learner.can_serve_snapshot):
             raise create_not_ready_error()
         if name == "local" and learner.local_features.is_used:
-            terms = yield from learner.local_features.score_rows(rows, time.time())
+            terms = yield from learner.local_features.score_rows(rows, learner.wall_s)
             if self._models.pinned_id:  # The terms belong to the present model.
                 terms[:] = math.nan
         model = self._models.get_model(name)
@@ -95,7 +94,7 @@ class ModelApi:
             if rows.local_codes and learner.local_features.has_trees:
                 self._scoring_batch_count += 1
                 try:
-                    steps = learner.local_features.score_arrivals(rows, time.time(), indexes)
+                    steps = learner.local_features.score_arrivals(rows, learner.wall_s, indexes)
                     indexes, terms = yield from steps
                 finally:
                     self._scoring_batch_count -= 1
