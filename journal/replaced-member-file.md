@@ -16,12 +16,17 @@ declined kinds of change in its data directory and beside its start marker (`con
 | Any file without the line | The column stays local, and `settings_error` says so. A backup gets the line. |
 | `init` on an existing data directory | The new file gets all three. If a release up to 0.6.0 wrote the directory, no row is shared until the operator decides. |
 | The backup's file, then `restore` | The file gets all three, also over an older `"shared"`. |
+| The same on a new machine | The ledger summary that neighbors return has a bit per local column (`core/column_decisions.py`). |
 
 A command that replaces only the key was the alternative. It would not help a member that lost the file with the key.
 `card_key` is not copied: beside the hashes, it would undo them. `init` and the manual tell the operator to copy it.
 
-**Cost.** Two small files per change of these settings. Deleting a `"local"` line no longer shares the column.
+The summary keeps its size, so that release 0.6.0 can hold it: the bitmap takes 16 of the HMAC's 32 bytes. A reload sends one in the next round, and the status
+shows a new local column from that round on.
+
+**Cost.** Neighbors see which columns a member keeps local. A summary from before the upgrade is ignored. Two small files per change of these settings. Deleting a `"local"` line no longer shares the column.
 
 **Limit.** An older file that says `"shared"` and is copied into place without `restore` looks the same as an edit.
+If the machine is lost and the first neighbor has no summary, nothing shows a decision from after the backup. The cap has the same limit.
 
-**Test.** `tests/config/test_restrictions.py`.
+**Test.** `tests/config/test_restrictions.py` and `tests/core/test_lost_decisions.py`.

@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | A longer label delay set a learned logit gap of 1.7 to 0. | The wait's end was computed from the present delay. | It ends at the first time at which three of the delays then in force have passed. |
 | So did an alliance's first reports. | The wait began to apply once most rows were transactions. | Only weights that are still all 0 are kept at 0. |
+| So did a clock step to before the start time. | Weights were 0 before that time. | The same rule. |
 | A member with reports shared the field at once among members with labelled rows. | The wait followed the alliance's majority. | It applies to each transaction and report. |
 | A downtime shortened the wait. | It began at the last agreed time before the stop. | It begins at the first one after the start. |
 

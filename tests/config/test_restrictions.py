@@ -97,6 +97,21 @@ def test_column_stays_local_until_it_is_declared_shared(config_path, copy_index,
     assert list_local_columns(ConfigWatcher(config_path)) == []
 
 
+@pytest.mark.parametrize("columns", [{}, {"distance_km": "shared"}])
+def test_local_column_of_a_lost_process_stays_local_until_an_edit(config_path, columns):
+    update_member_file(config_path, {"columns": columns})
+    (running := ConfigWatcher(config_path)).add_lost_columns(frozenset(["distance_km"]))
+    running.poll_files()
+    running.save_accepted_copy()
+    for watcher in running, ConfigWatcher(config_path):
+        assert list_local_columns(watcher) == ["distance_km"]
+        assert "distance_km" in watcher.error
+    for decision in "local", "shared":
+        update_member_file(config_path, {"columns": {"distance_km": decision}})
+        assert running.poll_files() == []
+    assert list_local_columns(running) == []
+
+
 def test_learner_does_not_start_if_every_copy_is_damaged(config_path):
     _, watcher = restrict_member(config_path)
     for path in list_restriction_paths(config_path, watcher.config):

@@ -172,7 +172,13 @@ def compute_delay_s(alliance):
 
 @pytest.mark.parametrize(
     ("append_delay_count", "delay_count", "is_withheld", "has_weights"),
-    [(-1, 1, True, False), (-1, 2.5, False, True), (1, 2, True, False), (9, 10, True, True)],
+    [
+        (-1, -0.5, True, False),
+        (-1, 1, True, False),
+        (-1, 2.5, False, True),
+        (1, 2, True, False),
+        (9, 10, True, True),
+    ],
 )
 def test_learner_that_gains_a_field_late_keeps_its_shared_weights(
     tmp_path, append_delay_count, delay_count, is_withheld, has_weights
@@ -182,7 +188,10 @@ def test_learner_that_gains_a_field_late_keeps_its_shared_weights(
     arguments = network.alliance, append_delay_count, delay_count
     assert plan_appended_field(*arguments, is_trained=False) == (is_withheld, has_weights)
     assert plan_appended_field(*arguments, is_trained=True) == (is_withheld, True)
-    assert plan_appended_field(*arguments, is_trained=False, is_late=False) == (is_withheld, True)
+    assert plan_appended_field(*arguments, is_trained=False, is_late=False) == (
+        is_withheld,
+        delay_count > 0,
+    )
 
 
 @pytest.mark.parametrize(

@@ -84,7 +84,7 @@ def test_mutated_bitmap_is_decoded_within_the_roster_limit():
 
 def test_only_an_unchanged_summary_is_accepted():
     rng, echoes, frames = random.Random(0), [], [(1, bytes(40))]
-    summary = LedgerSummary._make((1.0, 2.0, 3.0, 4.0, 5, (6.0, 7.0, 8.0)))
+    summary = LedgerSummary._make((1.0, 2.0, 3.0, 4.0, 5, (6.0, 7.0, 8.0), 2**127 + 9))
     exchange = SummaryExchange([bytes(32)], echoes.append)
     exchange.append_summary(frames, summary, 1_000)
     valid_echo = split_summary(frames[0][1])[1]

@@ -7,13 +7,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from meshwell.config.claim_keys import ClaimKeys
-from meshwell.node.duplicate_detector import NONCE_LIFETIME_S, DuplicateDetector
+from meshwell.node.duplicate_detector import NONCE_LIFETIME_S, UPTIME_TOLERANCE_S, DuplicateDetector
 
 MEMBER_SLOT, NEIGHBOR_SLOT, LIAR_SLOT = range(3)
 
 
 class Process:
-    def __init__(self, slot, start_time_s=0.0, key=None, keys=None):
+    def __init__(self, slot, start_time_s=0.0, key=None, keys=None, start_monotonic_s=0.0):
         self.slot, self.verdicts = slot, set()
         key = key or b"key of slot %d" % slot
         self.detector = DuplicateDetector(
@@ -21,13 +21,14 @@ class Process:
             keys or ClaimKeys((key,)),
             start_time_s,
             lambda must_stop, _: self.verdicts.add(must_stop),
+            start_monotonic_s=start_monotonic_s,
         )
 
 
 def exchange_hellos(dialer, acceptor, time_s=0.0):
     for sender, receiver in (dialer, acceptor), (acceptor, dialer):
         message = sender.detector.encode_message(receiver.slot, time_s)
-        receiver.detector.receive_message(sender.slot, message)
+        receiver.detector.receive_message(sender.slot, message, time_s)
 
 
 def get_claim(process, time_s=0.0):
@@ -55,6 +56,22 @@ def test_later_copy_stops_after_two_direct_connections():
     for _ in range(2):
         exchange_hellos(later, earlier)
     assert True not in earlier.verdicts and later.verdicts == {True}
+
+
+@pytest.mark.parametrize("clock_error_s", [-18_000, -300, -20, -3, 0, 3, 300])
+@pytest.mark.parametrize("lead_s", [0, 1, 3, 6, 25, 90, 10_000])
+@pytest.mark.parametrize("interval_s", [0.05, 2])
+def test_later_copy_stops_whatever_its_wall_clock_shows(clock_error_s, lead_s, interval_s):
+    """Copies that start within seconds of each other have no clear order, but one must stop."""
+    live, neighbor = Process(MEMBER_SLOT), Process(NEIGHBOR_SLOT)
+    standby = Process(MEMBER_SLOT, lead_s + clock_error_s, start_monotonic_s=lead_s)
+    exchange_hellos(live, neighbor)
+    for index, process in enumerate([standby, live] * 4):
+        exchange_hellos(process, neighbor, lead_s + index * interval_s)
+    assert True in live.verdicts | standby.verdicts
+    if lead_s > UPTIME_TOLERANCE_S:
+        assert True in standby.verdicts
+        assert True not in live.verdicts or lead_s < -clock_error_s < NONCE_LIFETIME_S
 
 
 def test_one_of_two_copies_of_a_memory_image_stops():

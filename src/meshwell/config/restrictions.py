@@ -21,6 +21,7 @@ class Restrictions(msgspec.Struct, frozen=True):
     local_columns: frozenset[str] = frozenset()
     blocked_members: frozenset[str] = frozenset()
     manual_changes: frozenset[str] = frozenset()  # the kinds that `automatic_changes` lacks
+    lost_columns: frozenset[str] = frozenset()  # local, although a restored file says "shared"
 
     @classmethod
     def from_config(cls, config: MemberConfig) -> Self:

@@ -66,8 +66,9 @@ class ConfigWatcher:
         self.config = self._load_config()
         self._unsaved_copies: dict[Path, Alliance | Restrictions] = {}
         self._restrictions: Restrictions | None = None  # of `config`, without a version's blocks
+        self._lost_columns = frozenset[str]()  # until the next valid reload
         installed = load_member_alliance(self.config)
-        self.alliance = self._check_successor(self.config, installed, is_starting=True)
+        self.alliance = self._load_successor(self.config, None, installed)
         self._switch_alliance(self.config, self.alliance, is_current=True)
         self._check_columns(self.config, self.alliance)
         self._start_fields = self.alliance.features.fields
@@ -85,6 +86,12 @@ class ConfigWatcher:
     def request_reload(self) -> None:
         """Call on any thread, after writing a signed copy."""
         self._is_reload_requested = True
+
+    def add_lost_columns(self, names: frozenset[str]) -> None:
+        """Keep `names` local, as a process did that ran after this member file was saved."""
+        if not names <= self._lost_columns:
+            self._lost_columns |= names
+            self.request_reload()
 
     def save_accepted_copy(self) -> None:
         """Remember the restrictions, and a roster that was not installed by `apply`.
@@ -123,12 +130,12 @@ class ConfigWatcher:
             loaded = self._load_config()
             config = self._keep_restart_only_values(loaded)
             try:
-                alliance = self._check_successor(config, load_member_alliance(config))
+                alliance = self._load_successor(config, self.alliance, load_member_alliance(config))
             except ConfigError as error:  # It must not keep a signed revocation from applying.
                 self._errors.append(str(error))
                 is_current, alliance = not isinstance(error, UnreadableFileError), self.alliance
                 with contextlib.suppress(ConfigError):
-                    alliance = self._check_successor(config, self.alliance)
+                    alliance = self._load_successor(config, self.alliance, self.alliance)
             self._check_columns(loaded, alliance)  # It may name a column that `alliance` appends.
             self._switch_alliance(config, alliance, is_current)
             if self.alliance.features.fields != self._start_fields:
@@ -145,8 +152,7 @@ class ConfigWatcher:
 
     def _switch_alliance(self, config: MemberConfig, alliance: Alliance, is_current: bool) -> None:
         """A pending version cannot delay a revocation: its withdrawals apply as blocks."""
-        config = self._keep_local_columns(config, alliance)
-        restrictions = Restrictions.from_config(config)
+        config, restrictions = self._keep_local_columns(config, alliance)
         pending = load_pending_copy(self.config_path, config, alliance)
         if pending and (reason := find_pending_reason(config, alliance, pending)):
             self._errors.append(reason)
@@ -159,24 +165,35 @@ class ConfigWatcher:
         if restrictions != self._restrictions:
             paths = list_restriction_paths(self.config_path, config)
             self._unsaved_copies |= dict.fromkeys(paths, restrictions)
+        self._lost_columns = frozenset()
         previous_config, self.config, self._restrictions = self.config, config, restrictions
         if is_current or (config, alliance) != (previous_config, self.alliance):  # not at each poll
             self.tls, self.alliance = PeerTls(config, alliance), alliance
         self.newest_alliance = pending or alliance
 
-    def _keep_local_columns(self, config: MemberConfig, alliance: Alliance) -> MemberConfig:
-        """Only the decision "shared" ends a decision "local". A file that omits it may be new."""
-        earlier, spec = self._restrictions, alliance.features
-        names = (earlier or load_restrictions(self.config_path, config)).local_columns
-        names = names.intersection((*spec.column_names, spec.label_column)) - config.columns.keys()
-        if not names:
-            return config
-        self._errors.append(
-            f"{self.config_path}: [columns] omits {', '.join(sorted(names))}; each stays local "
-            'until you set it to "shared" or "local"'
-        )
-        columns = config.columns | dict.fromkeys(sorted(names), "local")
-        return msgspec.structs.replace(config, columns=columns)
+    def _keep_local_columns(
+        self, config: MemberConfig, alliance: Alliance
+    ) -> tuple[MemberConfig, Restrictions]:
+        """Only an edit to "shared" ends a decision "local". The file may be new, or an old copy."""
+        earlier = self._restrictions or load_restrictions(self.config_path, config)
+        names = {*alliance.features.column_names, alliance.features.label_column}
+        omitted_names = (earlier.local_columns | self._lost_columns) & names - config.columns.keys()
+        shared_names = {name for name, decision in config.columns.items() if decision == "shared"}
+        lost_names = (earlier.lost_columns | self._lost_columns) & shared_names
+        if omitted_names:
+            self._errors.append(
+                f"{self.config_path}: [columns] omits {', '.join(sorted(omitted_names))}; each "
+                'stays local until you set it to "shared" or "local"'
+            )
+        if lost_names:
+            self._errors.append(
+                f"{self.config_path}: [columns] shares {', '.join(sorted(lost_names))}, which this "
+                'member had made local before it lost its disk; set each to "local" first'
+            )
+        columns = config.columns | dict.fromkeys(sorted(omitted_names | lost_names), "local")
+        config = msgspec.structs.replace(config, columns=columns)
+        restrictions = Restrictions.from_config(config)
+        return config, msgspec.structs.replace(restrictions, lost_columns=lost_names)
 
     def _check_columns(self, config: MemberConfig, alliance: Alliance) -> None:
         if message := config.column_policy.describe_unknown_columns(alliance.features):
@@ -194,11 +211,10 @@ class ConfigWatcher:
                 self._errors.append(f"{self.config_path}: {error}")
         return msgspec.structs.replace(config, **current_values)
 
-    def _check_successor(
-        self, config: MemberConfig, installed: Alliance, is_starting: bool = False
+    def _load_successor(
+        self, config: MemberConfig, current: Alliance | None, installed: Alliance
     ) -> Alliance:
-        """Return `installed`, or a later signed version, if it can replace the present one."""
-        current = None if is_starting else self.alliance
+        """Return `installed`, or a later signed version, if it can replace `current`."""
         checked_copy = load_checked_copy(self.config_path, config, installed.alliance_id)
         alliance = select_applied_alliance(installed, checked_copy)
         known_alliances = filter(None, (checked_copy, current))

@@ -35,19 +35,19 @@ def plan_fields(
         for name, append_time_s in append_times_s.items()
     }
     immature = [name for name, mature_time_s in mature_times_s.items() if time_s < mature_time_s]
-    retired, unstarted = (
-        alliance.list_retired_fields(time_s),
-        alliance.list_unstarted_fields(time_s),
-    )
+    retired, unstarted = alliance.list_retired_fields(time_s), set[str]()
     times_s, offsets = [*mature_times_s.values()], [0, *accumulate(spec.field_sizes)]
     for change in alliance.list_changes():
         times_s.append(change.start_time_s)
         times_s.append(mature_time_s := compute_mature_time_s(alliance, change.start_time_s))
-        if state.intercept_index and time_s < mature_time_s:  # Most members wait for reports.
-            for index in map(spec.field_names.index, set(change.appended_fields) & {*immature}):
-                if not state.weights[offsets[index] : offsets[index + 1]].any():  # never trained
-                    unstarted.append(spec.field_names[index])
-    fields = list_withheld_fields(spec, local_columns, retired + unstarted, immature)
+        if time_s < change.start_time_s:
+            unstarted.update(change.appended_fields)
+        elif state.intercept_index and time_s < mature_time_s:  # Most members wait for reports.
+            unstarted.update(name for name in change.appended_fields if name in immature)
+    for name, (start, end) in zip(spec.field_names, pairwise(offsets), strict=True):
+        if name in unstarted and state.weights[start:end].any():  # Nothing undoes its training.
+            unstarted.remove(name)
+    fields = list_withheld_fields(spec, local_columns, {*retired, *unstarted}, immature)
     untrained: list[Untrained] = []
     for field in fields:
         name, parameters = spec.field_names[field.field_index], field.parameters

@@ -6,7 +6,7 @@ its process's random nonce, and the nonce of the claim that the same neighbor la
 
 A valid claim with a foreign nonce that has seen ours was created after our nonce, and not by us:
 two processes were running at once. A predecessor's claim can never contain our nonce. The process
-with the later start stops.
+with the later start stops. Their uptimes decide that where they contradict their wall clocks.
 
 During a key rotation, two copies may have only one secret in common, so a claim has a tag for each.
 """
@@ -27,6 +27,7 @@ NONCE_BYTES = 16
 TAG_BYTES = 32
 # Copies of one memory image have equal nonces until this renewal. It also expires withheld proofs.
 NONCE_LIFETIME_S = 60.0
+UPTIME_TOLERANCE_S = 5.0  # for the time that a claim takes to arrive
 
 
 class Claim(msgspec.Struct, frozen=True, array_like=True):
@@ -34,6 +35,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     nonce: bytes
     seen_nonce: bytes
     second_tag: bytes = b""  # of the other fields, under the second key
+    uptime_s: float = math.nan
 
 
 class ClaimMessage(msgspec.Struct, frozen=True, array_like=True):
@@ -52,11 +54,12 @@ class DuplicateDetector:
         start_time_s: float,
         on_overlap: Callable[[bool, float], None],
         summaries: SummaryExchange | None = None,
+        start_monotonic_s: float = 0.0,
     ) -> None:
         self.keys, self._summaries = keys, summaries
         self.is_superseded = False  # It then sends no claim, which could stop the live copy.
         self._own_slot = own_slot
-        self._start_time_s = start_time_s
+        self._start_time_s, self._start_monotonic_s = start_time_s, start_monotonic_s
         self._on_overlap = on_overlap
         self._nonce = secrets.token_bytes(NONCE_BYTES)
         self._nonce_expiry_s = -math.inf
@@ -70,7 +73,11 @@ class DuplicateDetector:
         if monotonic_s >= self._nonce_expiry_s:
             self._nonce = secrets.token_bytes(NONCE_BYTES)
             self._nonce_expiry_s = monotonic_s + NONCE_LIFETIME_S
-        claim = Claim(self._start_time_s, self._nonce, self._seen_nonces.get(slot, b""))
+        seen_nonce, uptime_s = (
+            self._seen_nonces.get(slot, b""),
+            monotonic_s - self._start_monotonic_s,
+        )
+        claim = Claim(self._start_time_s, self._nonce, seen_nonce, uptime_s=uptime_s)
         first_key, *other_keys = self.keys.listed + self.keys.withdrawn
         if other_keys:
             claim = msgspec.structs.replace(
@@ -82,20 +89,20 @@ class DuplicateDetector:
         message = ClaimMessage(_compute_tag(first_key, body) + body, echoes, summary_echo)
         return msgspec.msgpack.encode(message)
 
-    def receive_message(self, slot: int, data: bytes) -> bool:
+    def receive_message(self, slot: int, data: bytes, monotonic_s: float = 0.0) -> bool:
         """Return whether the message has a claim of another process, which may have ended."""
         try:
             message = msgspec.msgpack.decode(data, type=ClaimMessage)
         except (msgspec.DecodeError, RecursionError):
             return False
         if slot == self._own_slot:
-            return self._receive_own_claim(slot, message.claim)
+            return self._receive_own_claim(slot, message.claim, monotonic_s)
         if self._summaries:
             self._summaries.receive_echo(message.summary_echo)
         self._peer_claims[slot] = (*self._peer_claims.get(slot, ())[-1:], message.claim)
-        return sum(self._receive_own_claim(slot, echo) for echo in message.echoes) > 0
+        return sum(self._receive_own_claim(slot, echo, monotonic_s) for echo in message.echoes) > 0
 
-    def _receive_own_claim(self, slot: int, data: bytes) -> bool:
+    def _receive_own_claim(self, slot: int, data: bytes, monotonic_s: float) -> bool:
         tag, body = data[:TAG_BYTES], data[TAG_BYTES:]
         try:
             claim = msgspec.msgpack.decode(body, type=Claim)
@@ -111,9 +118,20 @@ class DuplicateDetector:
             return False
         self._seen_nonces[slot] = claim.nonce
         if claim.seen_nonce == self._nonce and not valid_keys.isdisjoint(self.keys.listed):
-            must_stop = (self._start_time_s, self._nonce) > (claim.start_time_s, claim.nonce)
-            self._on_overlap(must_stop, claim.start_time_s)
+            self._on_overlap(self._has_later_start(claim, monotonic_s), claim.start_time_s)
         return True
+
+    def _has_later_start(self, claim: Claim, monotonic_s: float) -> bool:
+        """`claim` was created after our nonce and before now, which bounds the lead of our start.
+
+        If wrong clocks leave the order unclear, both processes may stop.
+        """
+        max_lead_s = monotonic_s - self._start_monotonic_s - claim.uptime_s
+        min_lead_s = max_lead_s - (monotonic_s - self._nonce_expiry_s + NONCE_LIFETIME_S)
+        wall_lead_s, tolerance_s = claim.start_time_s - self._start_time_s, UPTIME_TOLERANCE_S
+        if wall_lead_s < min_lead_s - tolerance_s or wall_lead_s > max_lead_s + tolerance_s:
+            return max_lead_s < tolerance_s  # A wall clock is wrong.
+        return (self._start_time_s, self._nonce) > (claim.start_time_s, claim.nonce)
 
 
 def _compute_tag(key: bytes, body: bytes) -> bytes:

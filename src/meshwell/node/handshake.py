@@ -54,7 +54,7 @@ class Authenticator:
     ) -> None:
         self.tls, self.alliance = tls, alliance
         self.detector = DuplicateDetector(
-            tls.own_slot, tls.claim_keys, time.time(), on_overlap, summaries
+            tls.own_slot, tls.claim_keys, time.time(), on_overlap, summaries, time.monotonic()
         )
         self._counters = counters
         self._throttle = HandshakeThrottle()
@@ -96,7 +96,9 @@ class Authenticator:
             raise WireVersionError(f"{peer.id} does not use wire version {WIRE_VERSION}")
         if not hello.startswith(expected := encode_hello(self.alliance)):
             raise PeerIdentityError(f"{peer.id} connected on behalf of another alliance")
-        has_foreign_claim = self.detector.receive_message(peer.slot, hello.removeprefix(expected))
+        has_foreign_claim = self.detector.receive_message(
+            peer.slot, hello.removeprefix(expected), time.monotonic()
+        )
         return PeerConnection(stream, peer, has_foreign_claim, time.monotonic())
 
 

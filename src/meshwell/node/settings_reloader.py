@@ -53,6 +53,7 @@ class SettingsReloader:
     def poll_files(self) -> None:
         """Call off the event loop, because reading a large roster takes longer than a round."""
         expiry_s = time.monotonic() + MAX_SETTINGS_AGE_S
+        self._watcher.add_lost_columns(self._learner.columns.lost_names)
         for reason in self._watcher.poll_files():
             self._loop.call_soon_threadsafe(self._log_failure, reason)
         if (loaded := self._get_loaded_settings()) != self._loaded:

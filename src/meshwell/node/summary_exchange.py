@@ -8,12 +8,13 @@ import hmac
 import struct
 from collections.abc import Callable, Sequence
 
-from meshwell.privacy.ledger_summary import LedgerSummary
+from meshwell.privacy.ledger_summary import COLUMN_BIT_COUNT, LedgerSummary
 
-SUMMARY_FORMAT = b"meshwell-summary/1"
+SUMMARY_FORMAT = b"meshwell-summary/2"
 SUMMARY_FLAG = 128  # in a frame's second byte
-_BODY = struct.Struct("<4dQ3d")
-SUMMARY_BYTES = _BODY.size + 32
+_BITMAP_BYTES, _TAG_BYTES = COLUMN_BIT_COUNT // 8, 16
+_BODY = struct.Struct(f"<4dQ3d{_BITMAP_BYTES}s")
+SUMMARY_BYTES = _BODY.size + _TAG_BYTES
 
 
 class SummaryExchange:
@@ -28,12 +29,15 @@ class SummaryExchange:
         body = echo[: _BODY.size]
         if any(hmac.compare_digest(echo, _append_tag(key, body)) for key in self.keys):
             values = _BODY.unpack(body)
-            self._on_echo(LedgerSummary._make((*values[:-3], values[-3:])))
+            bitmap = int.from_bytes(values[8], "little")
+            self._on_echo(LedgerSummary._make((*values[:5], values[5:8], bitmap)))
 
     def append_summary(
         self, frames: list[tuple[int, bytes]], summary: LedgerSummary, max_frame_bytes: int
     ) -> None:
-        data = _append_tag(self.keys[0], _BODY.pack(*summary[:-1], *summary.used_watermarks_s))
+        bitmap = summary.local_column_bitmap.to_bytes(_BITMAP_BYTES, "little")
+        body = _BODY.pack(*summary[:5], *summary.used_watermarks_s, bitmap)
+        data = _append_tag(self.keys[0], body)
         for index, (slot, frame) in enumerate(frames):
             if len(frame) + len(data) <= max_frame_bytes:
                 frames[index] = slot, _toggle_flag(frame) + data
@@ -57,4 +61,4 @@ def _toggle_flag(frame: bytes) -> bytes:
 
 
 def _append_tag(key: bytes, body: bytes) -> bytes:
-    return body + hmac.digest(key, SUMMARY_FORMAT + body, "sha256")
+    return body + hmac.digest(key, SUMMARY_FORMAT + body, "sha256")[:_TAG_BYTES]

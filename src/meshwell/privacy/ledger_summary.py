@@ -7,6 +7,8 @@ from typing import NamedTuple
 
 from meshwell.privacy.ledger_record import LedgerRecord
 
+COLUMN_BIT_COUNT = 128
+
 
 class LedgerSummary(NamedTuple):
     process_start_s: float
@@ -15,6 +17,7 @@ class LedgerSummary(NamedTuple):
     mu_squared_cap: float
     round_offset: int
     used_watermarks_s: tuple[float, ...]  # Every output so far has only rows up to these times.
+    local_column_bitmap: int = 0  # as in `ColumnDecisions`
 
     def is_ahead(self, record: LedgerRecord) -> bool:
         """Return whether `record` lacks one that was durable before this summary was made."""

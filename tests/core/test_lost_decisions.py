@@ -1,0 +1,54 @@
+"""A neighbor's summary keeps a column local that an older member file shares."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from meshwell.features import BENCHMARK_FEATURES
+from meshwell.features.column_policy import ColumnPolicy
+from tests.core.test_rollback import lose_disk
+
+FIELD_INDEX = BENCHMARK_FEATURES.field_names.index("distance_km")
+
+
+def declare_column(network, name, decision):
+    """Return the summary of the next round."""
+    learner, policy = network.learners[0], ColumnPolicy({name: decision}, "shared")
+    learner.apply_settings(network.create_settings(0, column_policy=policy), network.alliance)
+    outputs, run_round = [], learner.run_round
+    learner.run_round = lambda now: outputs.append(run_round(now)) or outputs[-1]
+    network.run_rounds(1)
+    assert (name in learner.get_status().local_columns) == (decision == "local")
+    return outputs[-1].summary
+
+
+@pytest.mark.parametrize("kind", ["image", "restore", "wipe"])
+@pytest.mark.parametrize("name", ["distance_km", "is_fraud"])
+def test_column_stays_local_after_the_loss_of_the_whole_machine(network, kind, name):
+    network.send_rows(network.create_rows(range(1, 201), 60))
+    image = network.copy_disk(0)
+    network.run_rounds(150)
+    summary = declare_column(network, name, "local")
+    learner = lose_disk(network, kind, image)
+    learner.receive_summary(summary)
+    add_rows = learner._gate._mechanism.add_rows = Mock(wraps=learner._gate._mechanism.add_rows)
+    rows = network.create_rows(range(1_001, 1_201), 40)
+    rows.indexes[:, FIELD_INDEX] = rows.indexes[0, FIELD_INDEX]
+    network.send_rows(rows)
+    network.run_rounds(250)
+    assert learner.get_status().local_columns == [name]
+    if name == "is_fraud":
+        assert network.shared_rows == []
+    else:
+        assert len(set(add_rows.call_args.args[1][:, FIELD_INDEX].tolist())) > 1
+    for decision in "local", "shared":
+        declare_column(network, name, decision)
+    learner.receive_summary(summary)
+    assert learner.columns.local_names == []
+
+
+def test_summary_of_the_previous_process_does_not_undo_an_edit(network):
+    summary = declare_column(network, "distance_km", "local")
+    learner = network.restart_learner(0)
+    learner.receive_summary(summary)
+    assert learner.columns.local_names == []
