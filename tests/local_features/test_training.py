@@ -122,3 +122,31 @@ def test_copies_that_no_merge_has_removed_change_no_sample(tmp_path, monkeypatch
             member.send_rows(earlier, RowKind.LABELLED, test_learner.RESEND_PRODUCER_PREFIX)
         member.model.update_model()
     assert_equal_terms(*(member.score_rows(later) for member in members))
+
+
+def test_parts_of_a_read_change_no_history_of_rows_with_two_cards(tmp_path, monkeypatch):
+    member, (earlier, later), results = Member(tmp_path), create_history(), []
+    member.send_rows(earlier, RowKind.LABELLED)
+    copies = earlier | {"card_id": earlier["card_id"] + (earlier["transaction_id"] % 3 == 0)}
+    member.send_rows(copies, RowKind.LABELLED, test_learner.RESEND_PRODUCER_PREFIX)
+    for row_count in 1_000, 10**6:
+        monkeypatch.setattr("meshwell.local_features.store.PART_ROW_COUNT", row_count)
+        member.model.update_model()
+        results.append(member.score_rows(later))
+    assert_equal_terms(*results)
+
+
+def test_ids_that_return_after_three_weeks_change_no_label(tmp_path):
+    (earlier, later), results = create_history(), []
+    periods = (earlier["event_time"] - earlier["event_time"][0]) // (21 * DAY_S)
+    for ids in earlier["transaction_id"], np.arange(len(periods)) - periods.searchsorted(periods):
+        member = Member(tmp_path / str(len(results)))
+        for period in np.unique(periods):  # The id memory has expired, so each row is new.
+            rows = select_rows(earlier | {"transaction_id": ids}, periods == period)
+            batch, time_s = member.encode_rows(rows, RowKind.LABELLED), rows["event_time"][-1]
+            local_rows = member.model.create_rows(batch, time_s)
+            member.model.add_batch(batch, local_rows, 0, batch.labels, time_s)
+        member.model.update_model()
+        results.append((member.model.get_status().fitted_fraud_count, member.score_rows(later)))
+    assert results[1][0] == results[0][0] == earlier["is_fraud"].sum()
+    assert np.corrcoef(results[0][1], results[1][1])[0, 1] > 0.97

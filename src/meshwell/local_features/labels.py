@@ -9,6 +9,8 @@ from meshwell.arrays import BoolArray
 from meshwell.features import EncodedBatch, LabelCode
 from meshwell.features.transactions import remove_date_spread
 from meshwell.local_features.history import MerchantFrauds
+from meshwell.local_features.rows import number_transactions
+from meshwell.privacy.id_retention import SHORT_RETENTION_S
 from meshwell.storage.transaction_segments import Rows
 
 MAX_STATEMENT_COUNT = 500_000  # Beyond it, those that arrived first expire.
@@ -55,26 +57,40 @@ class LabelTable:
         self.new += statements.tobytes()
         return rows.row_count
 
+    def find_frauds(self, rows: Rows) -> BoolArray:
+        """A statement is not about the other transactions that have used its id."""
+        starts = self.fraud_ids.searchsorted(rows["id"])
+        ends = self.fraud_ids.searchsorted(rows["id"], "right")
+        labels = np.zeros(len(rows), bool)
+        while len(indexes := np.flatnonzero(starts < ends)):
+            differences_s = self._fraud_times_s[starts[indexes]] - rows["time_s"][indexes]
+            labels[indexes] |= ~(abs(differences_s) > SHORT_RETENTION_S)  # also without a time
+            starts += 1
+        return labels
+
     def merge_statements(self, new: bytes, first_day: int) -> Callable[[], None]:
         """Any thread may call this with a copy of `self.new`. The result applies the merge."""
         rows = np.frombuffer(self.merged + new, STATEMENT_DTYPE)
         updates = rows[is_update := rows["code"] == LabelCode.TRANSACTION]
         rows = rows[~is_update]
+        updates = updates[updates["id"].argsort(kind="stable")]
+        is_updated = find_members(updates["id"], rows["id"])
+        updates = updates[updates["id"].searchsorted(rows["id"][is_updated], "right") - 1]
+        for name in "time_s", "merchant":
+            rows[name][is_updated] = updates[name]
         is_report = rows["code"] >= LabelCode.FRAUD_REPORT
         ranks = rows["code"] * is_report, np.where(is_report, rows["known_s"], 0)
-        rows = rows[np.lexsort((*ranks, rows["id"]))]
-        is_last = np.append(rows["id"][1:] != rows["id"][:-1], True)[: len(rows)]
+        numbers = number_transactions(rows["id"], rows["time_s"], np.zeros(len(rows), np.int8))
+        rows = rows[order := np.lexsort((*ranks, numbers))]
+        is_last = np.diff(numbers[order], append=-1) != 0
         rows = rows[is_last & (rows["day"] >= first_day) & (rows["code"] != LabelCode.LEGITIMATE)]
-        updates = updates[find_members(rows["id"], updates["id"])]
-        indexes = rows["id"].searchsorted(updates["id"])
-        rows["time_s"][indexes], rows["merchant"][indexes] = updates["time_s"], updates["merchant"]
         rows["known_s"] = np.where(rows["code"] == LabelCode.FRAUD, rows["time_s"], rows["known_s"])
         rows = rows[np.sort(rows["day"].argsort(kind="stable")[-MAX_STATEMENT_COUNT:])]
         frauds: Rows = rows[rows["code"] != LabelCode.RETRACTION]
-        merchant_frauds = MerchantFrauds(frauds)
+        results = frauds["id"].copy(), frauds["time_s"].copy(), MerchantFrauds(frauds)
 
         def apply_merge() -> None:
             self.merged, self.new = rows.tobytes(), self.new[len(new) :]
-            self.fraud_ids, self.merchant_frauds = frauds["id"].copy(), merchant_frauds
+            self.fraud_ids, self._fraud_times_s, self.merchant_frauds = results
 
         return apply_merge

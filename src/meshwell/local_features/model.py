@@ -386,7 +386,7 @@ class LocalFeatureModel:
             row_count, resent_days, card_counts = yield from count_stored_rows(counted)
             index = CardIndex(self._find_index_start(card_counts, row_count))
             covered_days = find_covered_days(card_counts)
-            sampler = Sampler(row_count, labels.fraud_ids, resent_days, covered_days)
+            sampler = Sampler(row_count, labels, resent_days, covered_days)
             for rows in cards:
                 rows = rows[select_copies(rows, resent_days)]
                 index.add_cards(self._select_card_rows(rows))

@@ -10,6 +10,7 @@ from meshwell.arrays import BoolArray, IntArray
 from meshwell.features import PackedBatch
 from meshwell.features.local_columns import LocalColumns
 from meshwell.features.rules import MISSING_CODE, Codes
+from meshwell.privacy.id_retention import SHORT_RETENTION_S
 from meshwell.storage.key_lookup import KEY_MULTIPLIER
 from meshwell.storage.transaction_segments import Rows
 
@@ -107,16 +108,32 @@ def find_resent_days(original_counts: IntArray, resent_counts: IntArray) -> list
     return list(map(int, np.flatnonzero(is_whole)))
 
 
-def select_copies(rows: Rows, resent_days: Sequence[int]) -> IntArray:
+def number_transactions(ids: Rows, times_s: Rows, sources: Rows) -> IntArray:
+    """Return equal numbers for the copies of one transaction, in the order of the ids.
+
+    An id that returns from the same source over SHORT_RETENTION_S later has been reused.
+    """
+    order, numbers = ids.argsort(), np.zeros(len(ids), np.int64)
+    if (ids[order[1:]] == ids[order[:-1]]).any():
+        order = np.lexsort((sources, times_s, ids))
+    is_reused = (np.diff(times_s[order]) > SHORT_RETENTION_S) & (np.diff(sources[order]) == 0)
+    numbers[order[1:]] = np.cumsum((np.diff(ids[order]) != 0) | is_reused)
+    return numbers
+
+
+def select_copies(rows: Rows, resent_days: Sequence[int], is_by_card: bool = True) -> IntArray:
     """Return the sorted indexes of one copy of each row, whatever its label.
 
     It is the resent one, or else the one that the join preferred, or else the first. Resent rows
-    count only on `resent_days`.
+    count only on `resent_days`. If `is_by_card`, copies with different cards all stay.
     """
     is_used = ~find_resent_rows(rows) | np.isin(compute_event_days(rows), resent_days)
-    order = (~rows["key"] & SOURCE_MASK).argsort(kind="stable")
+    sources = (rows["key"] & SOURCE_MASK).astype(np.int8)
+    ids = rows["id"] ^ (rows["key"] >> 24) * np.uint64(is_by_card)
+    order = (-sources).argsort(kind="stable")
     order = order[is_used[order]]
-    return np.sort(order[np.unique(rows["id"][order], return_index=True)[1]])
+    numbers = number_transactions(ids[order], rows["time_s"][order], sources[order])
+    return np.sort(order[np.unique(numbers, return_index=True)[1]])
 
 
 def select_latest_rows(rows: Rows, max_row_count: int) -> Rows:

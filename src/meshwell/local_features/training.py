@@ -5,13 +5,12 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from meshwell.arrays import BoolArray, Float32Array, Float64Array, IntArray
 from meshwell.features import FeatureSpec, Field, compute_probabilities
 from meshwell.local_features.coverage import HISTORY_DAY_COUNT, count_covered_days
 from meshwell.local_features.history import MerchantFrauds, compute_history
-from meshwell.local_features.labels import find_members
+from meshwell.local_features.labels import LabelTable
 from meshwell.local_features.rows import (
     Layout,
     compute_event_days,
@@ -170,18 +169,18 @@ class Sampler:
     def __init__(
         self,
         row_count: int,
-        fraud_ids: NDArray[np.uint64],
+        labels: LabelTable,
         resent_days: list[int],
         covered_days: IntArray,
     ) -> None:
-        intervals = row_count / MAX_CONTROL_COUNT, len(fraud_ids) / MAX_FRAUD_COUNT
-        self._rates, self._fraud_ids = 1 / np.maximum(1, intervals), fraud_ids
+        intervals = row_count / MAX_CONTROL_COUNT, len(labels.fraud_ids) / MAX_FRAUD_COUNT
+        self._rates, self._labels = 1 / np.maximum(1, intervals), labels
         self._resent_days, self.covered_days = resent_days, covered_days
         self._parts: list[Sample] = []
 
     def add_cards(self, rows: Rows, history: Rows) -> None:
         """`rows` has all rows of its cards. Only a day's resent rows train, or only the others."""
-        labels = find_members(self._fraud_ids, rows["id"])
+        labels = self._labels.find_frauds(rows)
         rates, card_rows = self._rates[labels.view(np.uint8)], history[rows["has_card"]]
         is_kept = rows["id"] % 2**32 < rates * 2**32
         is_kept &= find_resent_rows(rows) == np.isin(compute_event_days(rows), self._resent_days)
@@ -194,7 +193,7 @@ class Sampler:
     def take_sample(self) -> Sample:
         parts, self._parts = self._parts, []
         sample = Sample._make(map(np.concatenate, zip(*parts, strict=True)))
-        indexes = select_copies(sample.rows, self._resent_days)  # Copies can have other cards.
+        indexes = select_copies(sample.rows, self._resent_days, is_by_card=False)
         return Sample._make(column[indexes] for column in sample)
 
 
