@@ -17,6 +17,7 @@ from meshwell.privacy import row_buffer
 from meshwell.storage import LocalFileSystem, transaction_store
 from meshwell.storage.records import RecordError
 from tests.core.network import GENESIS_TIME_S, Network
+from tests.core.test_stored_backlog import store_backlog_as_version_5
 
 NEW_FIELDS = Field(("channel",), 5), Field(("terminal",), 7)
 FOUNDING_COUNT = len(BENCHMARK_FEATURES.field_sizes)
@@ -247,15 +248,18 @@ def test_version_without_a_stored_field_is_refused(tmp_path):
         network.restart_learner(0)
 
 
-def test_stored_backlog_is_shared_once(tmp_path):
+@pytest.mark.parametrize("is_version_5", [False, True])
+def test_stored_backlog_is_shared_once(tmp_path, is_version_5):
     network = GrowingNetwork(tmp_path)
     network.kill_learner(1)
     rows = network.create_wide_rows(ids := range(1, 101), 0)
     rows.event_times += np.arange(100) * 0.3
     network.send_rows(rows)
     network.run_rounds(360)
+    if is_version_5:
+        store_backlog_as_version_5(network)
     network.stop_learner(0)
-    assert (network.shared_rows, network.learners[0]._gate.scheduler.has_backlog) == ([], True)
+    assert (network.shared_rows, network.learners[0].get_status().waiting_row_count) == ([], 100)
     network.append_field(NEW_FIELDS[0])
     network.restart_learner(0)
     network.start_learner(1)

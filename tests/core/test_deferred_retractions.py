@@ -3,6 +3,7 @@
 import pytest
 
 from meshwell.features import LabelCode
+from tests.core.test_outages import stop_learner
 from tests.core.test_rollback import list_shared_ids
 
 
@@ -17,11 +18,11 @@ def test_report_retracted_during_isolation_is_not_shared(network, is_stopped, re
     network.run_rounds(60)
     network.send_rows(network.create_rows(ids[:retracted_count], label=LabelCode.RETRACTION))
     if is_stopped:
-        learner.stop_sharing()
-    else:
-        for slot in neighbor_slots:
-            network.start_learner(slot)
-        network.run_rounds(300)
+        stop_learner(network)
+        learner = network.start_learner(0)
+    for slot in neighbor_slots:
+        network.start_learner(slot)
+    network.run_rounds(300)
     assert list_shared_ids(network) == ids[retracted_count:]
     status = learner.get_status()
     assert (status.waiting_row_count, status.skipped_row_count) == (0, retracted_count)

@@ -1,4 +1,4 @@
-"""Rows that wait in memory are counted as skipped if a crash drops them."""
+"""Rows that wait enter later and in order, or are counted as skipped."""
 
 import numpy as np
 import pytest

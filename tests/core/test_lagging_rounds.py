@@ -167,9 +167,6 @@ def test_a_host_that_keeps_skipping_rounds_still_shares_rows(tmp_path):
     assert len(host.network.shared_rows) == 10
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="The rows in those windows reach no model."
-)
 def test_no_window_closes_while_its_sums_would_be_refused(tmp_path, monkeypatch):
     host, release_sums = OverloadedHost(tmp_path), SharedModel._release_sums
     host.run_until(10, lambda _: host.rng.uniform(0, 0.6))

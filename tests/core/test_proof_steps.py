@@ -146,4 +146,6 @@ def test_stop_logs_no_time_before_a_hold_that_an_earlier_process_has_passed(stop
     warm_up.advance_time(RoundTime(95, 94, is_agreed=True, tolerance_s=2))
     assert warm_up.stop_times_s is None
     warm_up.advance_time(RoundTime(101, 94, is_agreed=True, tolerance_s=2))
-    assert warm_up.stop_times_s[0] == 101
+    assert warm_up.stop_times_s[0] == 100  # The warm-up passes no further hold.
+    warm_up.advance_time(RoundTime(120, 94, is_agreed=True, tolerance_s=2))
+    assert warm_up.stop_times_s[0] == 120

@@ -83,12 +83,10 @@ def test_image_from_a_warm_up_repeats_no_row(tmp_path, uptime_round_count, is_is
     assert not set(original.shared_rows) & set(image.shared_rows)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="before the first neighbor, a step of the wall clock looks like its repair",
-)
-def test_image_from_before_the_first_neighbor_with_a_frozen_uptime_repeats_no_row(tmp_path):
+@pytest.mark.parametrize("advanced_slots", [[0, 1], [0], [1]], ids=str)
+def test_image_from_before_the_first_neighbor_with_a_frozen_uptime_repeats_no_row(
+    tmp_path, advanced_slots
+):
     original, image = networks = [start_network(tmp_path / name, 60)[0] for name in "ab"]
     for network in networks:
         network.kill_learner(1)
@@ -97,7 +95,30 @@ def test_image_from_before_the_first_neighbor_with_a_frozen_uptime_repeats_no_ro
     original.start_learner(1)
     while not original.shared_rows:
         original.run_rounds(1)
-    image.wall_errors_s = dict.fromkeys([0, 1], original.time_s - image.time_s)
+    image.wall_errors_s = dict.fromkeys(advanced_slots, original.time_s - image.time_s)
     image.start_learner(1)
     image.run_rounds(300)
+    assert not set(original.shared_rows) & set(image.shared_rows)
+
+
+@pytest.mark.parametrize("advanced_clocks", ["all", "wall"])
+@pytest.mark.parametrize("round_count", [70, 95, 130])
+def test_image_from_an_isolation_repeats_no_row(tmp_path, round_count, advanced_clocks):
+    """The image resumes as soon as its original has shared a row."""
+    original, image = networks = [start_network(tmp_path / name, 90)[0] for name in "ab"]
+    for network in networks:
+        network.kill_learner(1)
+        restart_learner(network, True, 0, 0)  # Its warm-up is 15 s.
+        network.start_learner(1)
+        network.run_rounds(150)
+        network.kill_learner(1)
+        network.run_rounds(round_count)
+        network.start_learner(1)
+        network.shared_rows.clear()
+    original.run_rounds(20)  # A shorter gap is no pause.
+    while not original.shared_rows:
+        original.run_rounds(1)
+    resume_image(image, original, advanced_clocks)
+    image.run_rounds(300)
+    assert image.shared_rows
     assert not set(original.shared_rows) & set(image.shared_rows)

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from meshwell.privacy.deferred_rows import StoredBacklog
 from tests.core.network import Network
 from tests.core.test_outages import stop_learner
 from tests.core.test_sharing import get_status, list_shared_ids
@@ -10,8 +11,17 @@ from tests.core.test_sharing import get_status, list_shared_ids
 DELAY_S, IDS = 10, list(range(1, 101))
 
 
-@pytest.fixture
-def network(tmp_path):
+def store_backlog_as_version_5(network):
+    """Move the waiting labelled rows to where a clean stop of that format stored them."""
+    scheduler = network.learners[0]._gate._scheduler
+    queue = scheduler._queues[0]
+    (rows,) = queue.buffer.take_rows(0, np.inf)
+    queue.counter.deferred_count = len(rows)
+    scheduler.stored_backlog = StoredBacklog(0.0, [[x.tobytes()] for x in np.array_split(rows, 22)])
+
+
+@pytest.fixture(params=[5, 6], ids="version_{}".format)
+def network(tmp_path, request):
     """Both learners are down. The first stopped cleanly with 100 deferred rows."""
     network = Network(tmp_path, 2)
     network.restart_learner(0, delay_s=DELAY_S)
@@ -19,6 +29,8 @@ def network(tmp_path):
     network.kill_learner(1)
     network.send_rows(network.create_rows(IDS, np.arange(100) * 0.3))
     network.run_rounds(210)
+    if request.param == 5:
+        store_backlog_as_version_5(network)
     stop_learner(network)
     assert not network.shared_rows
     return network

@@ -10,9 +10,19 @@ from collections.abc import Sequence
 
 from meshwell.gossip import Instant
 from meshwell.gossip.clock import STEP_CONFIRMATION_S, TOLERANCE_ROUNDS, TOLERANCE_S
+from meshwell.gossip.link import SILENCE_TIMEOUT_TICKS
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import RoundTime
 from meshwell.privacy.deferred_rows import MAX_DEFERRED_CYCLE_COUNT
+
+
+def _compute_tolerance_s(round_interval_s: float) -> float:
+    return max(TOLERANCE_S, TOLERANCE_ROUNDS * round_interval_s)
+
+
+def compute_max_gap_s(round_interval_s: float) -> float:
+    """Return the longest time without a round or a heartbeat that is no pause."""
+    return CYCLE_ROUND_COUNT * round_interval_s + _compute_tolerance_s(round_interval_s)
 
 
 def _select_median_s(votes_s: Sequence[float], own_offset_s: float) -> float:
@@ -28,8 +38,8 @@ class AgreedClock:
     ) -> None:
         """`last_agreed_s` is from the ledger, or 0 if it has none."""
         self._genesis_time_s, self.round_interval_s = genesis_time_s, round_interval_s
-        self.tolerance_s = max(TOLERANCE_S, TOLERANCE_ROUNDS * round_interval_s)
-        self._max_gap_s = CYCLE_ROUND_COUNT * round_interval_s + self.tolerance_s
+        self.tolerance_s = _compute_tolerance_s(round_interval_s)
+        self._max_gap_s = compute_max_gap_s(round_interval_s)
         # Each offset is a wall clock minus the monotonic clock.
         self._stored_offset_s = (last_agreed_s or now.wall_s) - now.monotonic_s
         self._neighbor_offsets_s: list[float] = []  # their last median, once there is one
@@ -43,7 +53,16 @@ class AgreedClock:
         self.is_vote_stepped = False
         self._later_offset_s = -math.inf
         self.start_monotonic_s = self._last_monotonic_s = now.monotonic_s
-        self._start_s = math.inf
+        self._start_s, self._round_monotonic_s = math.inf, now.monotonic_s
+        self._idle_offset_s = now.wall_s - now.monotonic_s  # the later one, until it is agreed
+        self._is_paused = self.has_gap = False  # until the next `read_time`
+        self._has_stalled, self._stall_round_count = False, 0
+        self._heartbeat_s = -math.inf, -math.inf
+
+    @property
+    def is_after_stall(self) -> bool:
+        """Whether some links may be left that the neighbors closed during a stall."""
+        return self._stall_round_count > 0
 
     @property
     def is_agreed(self) -> bool:
@@ -57,6 +76,15 @@ class AgreedClock:
         time_s = self._genesis_time_s + (schedule_round - 1) * self.round_interval_s
         self._stored_offset_s = max(self._stored_offset_s, time_s - now.monotonic_s)
 
+    def record_round(self, now: Instant, heartbeat_s: tuple[float, float]) -> None:
+        self._heartbeat_s = heartbeat_s
+        self._stall_round_count -= self.is_after_stall
+        self._detect_gap(now.monotonic_s)
+
+    def record_later_process(self) -> None:
+        """A standby has run since the start. If it took over during a stall, that was a pause."""
+        self._is_paused |= self._has_stalled
+
     def has_jumped(self, now: Instant, votes_s: Sequence[float]) -> bool:
         """Return whether the later clock has stepped forward since the last `read_time`."""
         return max(self._read_offsets_s(now, votes_s)) - self._later_offset_s > self.tolerance_s
@@ -67,9 +95,17 @@ class AgreedClock:
         The time does not pass `confirmed_round`, which follows a forward step once it has lasted.
         """
         monotonic_s = now.monotonic_s
-        is_paused = monotonic_s - self._last_monotonic_s > self._max_gap_s
-        # Frames that waited during a pause carry old times.
-        votes_s = self._add_absent_votes(now, votes_s) if votes_s and not is_paused else ()
+        self._detect_gap(monotonic_s)
+        is_paused, has_gap = self._is_paused, self.has_gap
+        if not self.is_agreed:  # The repair of a slow clock looks like a resumed memory image.
+            offset_s = max(self._read_offsets_s(now, votes_s))
+            is_paused |= offset_s - self._idle_offset_s > self.tolerance_s
+            self._idle_offset_s = offset_s
+        self._has_stalled &= not is_paused
+        self._is_paused = self.has_gap = False
+        # Frames that waited during a gap carry old times.
+        is_current = votes_s and not (is_paused or has_gap)
+        votes_s = self._add_absent_votes(now, votes_s) if is_current else ()
         own_offset_s, *neighbor_offsets_s = self._read_offsets_s(now, votes_s)
         self._neighbor_offsets_s, self._last_monotonic_s = neighbor_offsets_s, monotonic_s
         if not neighbor_offsets_s:
@@ -98,6 +134,16 @@ class AgreedClock:
         start_s = self._start_s + self.tolerance_s
         early_start_s = self.start_monotonic_s + earlier_offset_s
         return RoundTime(time_s, start_s, True, is_resumed, self.tolerance_s, early_start_s)
+
+    def _detect_gap(self, monotonic_s: float) -> None:
+        """A long gap between rounds is a stall if the heartbeat covers it, or else a pause."""
+        round_s, self._round_monotonic_s = self._round_monotonic_s, monotonic_s
+        if monotonic_s - round_s > self._max_gap_s:
+            self.has_gap, (first_s, last_s) = True, self._heartbeat_s
+            if max(first_s - round_s, monotonic_s - last_s) > self._max_gap_s:
+                self._is_paused = True
+            else:
+                self._has_stalled, self._stall_round_count = True, SILENCE_TIMEOUT_TICKS + 1
 
     def _add_absent_votes(self, now: Instant, votes_s: Sequence[float]) -> Sequence[float]:
         absent_count = len(self._full_votes_s) - len(votes_s)

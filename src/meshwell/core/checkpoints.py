@@ -19,7 +19,7 @@ class CheckpointScheduler:
         tolerance_s: float,
     ) -> None:
         self._shared, self._gate, self._writes = shared, gate, writes
-        self._round_interval_s = round_interval_s
+        self._round_interval_s, self._tolerance_s = round_interval_s, tolerance_s
         # The margin lets a window close as planned, although agreed times fluctuate.
         self._margin_s = CYCLE_ROUND_COUNT * round_interval_s + tolerance_s
         self._checkpoint_tick = draw_integer(random_source, 2) % CHECKPOINT_INTERVAL_TICKS
@@ -41,7 +41,10 @@ class CheckpointScheduler:
         """Only a stop holds windows that close before the next checkpoint."""
         shared = self._shared
         round_counts = shared.count_hold_rounds(0 if is_stopping else CHECKPOINT_INTERVAL_TICKS)
-        windows = self._gate.store_windows(round_counts * self._round_interval_s - self._margin_s)
+        durations_s = round_counts * self._round_interval_s - self._margin_s
+        if is_stopping:  # A quick start keeps every window with a hold after the stop.
+            durations_s = durations_s.clip(self._tolerance_s)
+        windows = self._gate.store_windows(durations_s)
         window_plan = shared.encode_windows(windows.decode_indexes())
         self._writes.request_checkpoint(
             SharingCheckpoint(shared.encode_checkpoint(), windows, window_plan)

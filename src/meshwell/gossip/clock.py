@@ -110,7 +110,7 @@ class RoundClock:
         self.votes = SignedVotes(own_slot, self._tolerance_rounds, self._tallies.epoch_round_count)
         self._tick = self._dissent_round_count = self._ballot_round_count = 0
         self.is_overloaded, self._skip_expiry_tick = False, 0  # The driver sets the first.
-        self.ballot = NO_BALLOT
+        self._phase_hold_tick, self.ballot = 0, NO_BALLOT
         self._locate_round(now)
 
     @property
@@ -154,6 +154,8 @@ class RoundClock:
         self._locate_round(now)
         if self.schedule_round > next_round and self._tick > 1:
             self._skip_expiry_tick = self._tick + SKIP_MEMORY_TICKS
+        if self.is_skipping_rounds:  # `is_overloaded` lapses between rounds that are far apart.
+            self._phase_hold_tick = self._skip_expiry_tick
         is_voting = is_joining or self._tick % VOTE_INTERVAL_ROUNDS == 0
         is_voting |= self.ballot is not NO_BALLOT
         for neighbor in neighbors:
@@ -164,7 +166,7 @@ class RoundClock:
             if is_voting:
                 self._run_vote(now, offsets, is_joining)
             # Learners that skip rounds all see each other as behind, so all phases would drift.
-            if not self.is_skipping_rounds:
+            if self._tick >= self._phase_hold_tick:
                 self._correct_phase(offsets)
 
     def read_confirmed_round(self, now: Instant) -> int:

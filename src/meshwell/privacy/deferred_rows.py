@@ -1,11 +1,11 @@
-"""Rows that passed the watermark while the learner had no current model to sum them at.
+"""How due rows wait while the learner has no current model to sum them at.
 
-They wait in memory. When a row enters depends on the cycle in which it fell due, and never on
-the number of other rows. New rows queue behind them, or old rows would undo what new ones taught.
+The watermarks stand still, so the rows stay in their buffers and segments. Afterwards the
+watermarks catch up at a rate that depends on their lag, and never on the number of rows. New rows
+thus queue behind old ones, which would otherwise undo what the new ones taught.
 """
 
 import math
-from collections import deque
 
 import msgspec
 import numpy as np
@@ -13,14 +13,18 @@ import numpy as np
 from meshwell.privacy.row_buffer import RowArray
 from meshwell.storage.records import UnixTime
 
-MAX_DEFERRED_CYCLE_COUNT = 256  # 6 minutes, or 22 MB at 1,500 rows per second
+MAX_DEFERRED_CYCLE_COUNT = 256  # 6 minutes. A longer lag is logged, so that it survives a crash.
 # The part of the waiting cycles that enters in each cycle, rounded up. A constant rate would end
 # abruptly, and leave the exposures too high.
 CATCH_UP_SHARE = 1 / 20
+MAX_CATCH_UP_CYCLE_COUNT = 9  # A round of 0.2 s advances the watermarks by at most 2 s.
 
 
 class StoredBacklog(msgspec.Struct, frozen=True, array_like=True):
-    """Deferred rows in a checkpoint. Only a process that continues from `stop_s` may use them."""
+    """Rows behind the watermarks, which a clean stop stored up to format version 5.
+
+    Only a process that continues from `stop_s` may use them.
+    """
 
     stop_s: UnixTime
     cycles: list[list[bytes]]
@@ -29,49 +33,6 @@ class StoredBacklog(msgspec.Struct, frozen=True, array_like=True):
         return [[np.frombuffer(data, dtype) for data in cycle] for cycle in self.cycles]
 
 
-class DeferredRows:
-    def __init__(self) -> None:
-        self._cycles: deque[list[RowArray]] = deque()  # oldest first
-        self._cycle: int | None = None
-
-    @property
-    def has_backlog(self) -> bool:
-        return bool(self._cycles)
-
-    @property
-    def is_full(self) -> bool:
-        return len(self._cycles) >= MAX_DEFERRED_CYCLE_COUNT
-
-    @property
-    def catch_up_cycle_count(self) -> int:
-        return math.ceil(CATCH_UP_SHARE * len(self._cycles))
-
-    def exchange_rows(self, rows: list[RowArray], cycle: int, is_deferred: bool) -> list[RowArray]:
-        """Take the `rows` that fell due in `cycle`, and return those that enter the sums now."""
-        is_new_cycle, self._cycle = cycle != self._cycle, cycle
-        if not (is_deferred or self._cycles):
-            return rows
-        cycle_count = (1 + self.catch_up_cycle_count) * is_new_cycle
-        if is_new_cycle or not self._cycles:
-            self._cycles.append([])
-        self._cycles[-1] += rows
-        if is_deferred:
-            cycle_count = len(self._cycles) - MAX_DEFERRED_CYCLE_COUNT
-        return self._take_cycles(cycle_count)
-
-    def extend_last_cycle(self, rows: list[RowArray]) -> None:
-        self._cycles[-1] += rows
-
-    def restore_cycles(self, cycles: list[list[RowArray]]) -> None:
-        self._cycles.extendleft(reversed(cycles))
-
-    def take_encoded_cycles(self) -> list[list[bytes]]:
-        cycles, self._cycles = self._cycles, deque()
-        return [[rows.tobytes() for rows in cycle] for cycle in cycles]
-
-    def take_all(self) -> list[RowArray]:
-        return self._take_cycles(len(self._cycles))
-
-    def _take_cycles(self, count: int) -> list[RowArray]:
-        count = min(count, len(self._cycles))
-        return [rows for _ in range(count) for rows in self._cycles.popleft()]
+def count_catch_up_cycles(waiting_cycle_count: float) -> int:
+    """Return how many waiting cycles enter per cycle, besides the one that falls due."""
+    return min(math.ceil(CATCH_UP_SHARE * waiting_cycle_count), MAX_CATCH_UP_CYCLE_COUNT)

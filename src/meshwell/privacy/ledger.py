@@ -29,16 +29,14 @@ class SpendLedger:
     def __init__(
         self, stored: LedgerRecord, noise_multiplier: float, round_interval_s: float
     ) -> None:
-        self.durable = self.stored = stored  # `stored` also gets the values of lost processes.
+        self.stored = stored  # It also gets the values of lost processes.
+        self.durable = stored.lower_watermarks()
         if stored.stop_round is not None:
-            watermarks_s = stored.used_watermarks_s or stored.watermarks_s
-            self.durable = replace(
-                stored, reserved_round=stored.stop_round, watermarks_s=watermarks_s
-            )
+            self.durable = replace(self.durable, reserved_round=stored.stop_round)
         self.used_watermarks_s = stored.used_watermarks_s or stored.watermarks_s
         # What the next record will say. It is never behind `durable`.
         self.draft = replace(
-            stored,
+            stored.lower_watermarks(),
             noise_multiplier=noise_multiplier,
             unfenced_producers=(),
             stop_round=None,
@@ -292,8 +290,12 @@ class SpendLedger:
             return None
         requests = self._requests_in_flight = self._unfence_requests[:MAX_UNFENCE_COUNT_PER_RECORD]
         del self._unfence_requests[: len(requests)]
+        reserved_s = self.draft.watermarks_s
+        watermarks_s = tuple(map(max, reserved_s, self.stored.watermarks_s))
         self._in_flight = replace(
             self.draft,
+            watermarks_s=watermarks_s,
+            lowered_watermarks_s=None if reserved_s == watermarks_s else reserved_s,
             last_release_round=self.last_release_round,
             release_digest=self._release_hash.digest() if self._has_uncommitted_release else b"",
             wall_s=int(wall_s),
@@ -311,7 +313,8 @@ class SpendLedger:
             raise RuntimeError("complete_record was called with no record in flight")
         self.has_failed = not is_durable
         if is_durable:
-            self.durable, self.draft = record, replace(self.draft, unfenced_producers=())
+            self.durable = record.lower_watermarks()
+            self.draft = replace(self.draft, unfenced_producers=())
             self._may_have_stop_times = record.stop_times_s is not None
             self._unfenced_producers.update(record.unfenced_producers)
         elif record.release_digest:  # The next record commits to these releases.

@@ -23,7 +23,7 @@ MAX_FUTURE_S = 26 * 3_600  # A date without a time of day can end this far ahead
 VERSION_1_FENCE_LEAD_S = MAX_FUTURE_S + 60.0
 _ADVANCING_FIELDS = (
     *("reserved_round", "renewed_round", "last_release_round", "release_digest"),
-    *("wall_s", "agreed_time_s", "watermarks_s", "used_watermarks_s"),
+    *("wall_s", "agreed_time_s", "watermarks_s", "used_watermarks_s", "lowered_watermarks_s"),
     *("round_anchor", "first_start_age_s"),
     *("stop_times_s", "idle_start_s", "idle_duration_s", "stop_clocks"),
 )
@@ -98,6 +98,14 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     first_start_age_s: Magnitude | None = None  # has surely passed since `first_start_times_s`
     lost_until_s: UnixTime | None = None  # A lost process may have claimed ids up to this time.
     stop_clocks: StopClocks | None = None
+    # If set, the reservation ends here, because a clean stop returned the rest of `watermarks_s`.
+    lowered_watermarks_s: tuple[UnixTime, UnixTime, UnixTime] | None = None
+
+    def lower_watermarks(self) -> "LedgerRecord":
+        """Return this record with `watermarks_s` at the end of the reservation that applies."""
+        stop_watermarks_s = None if self.stop_round is None else self.used_watermarks_s
+        watermarks_s = stop_watermarks_s or self.lowered_watermarks_s or self.watermarks_s
+        return replace(self, watermarks_s=watermarks_s, lowered_watermarks_s=None)
 
     def estimate_stop_clocks(self) -> StopClocks | None:
         """Return the machine's clocks just after this record, if `round_anchor` still holds."""

@@ -11,10 +11,12 @@ what a clean stop would in each record, and takes no row for a warm-up after the
 import math
 from typing import NamedTuple
 
+from meshwell.privacy import deferred_rows
 from meshwell.privacy.ledger_record import StopClocks
 from meshwell.privacy.watermark import RoundTime
 
 MAX_WARM_UP_S = 15.0
+MAX_UNDEFERRED_LAG_S = 3 * MAX_WARM_UP_S  # Older rows enter as slowly as those of an isolation.
 RESERVED_STEP_COUNT = 30  # of lagging watermarks. A crash skips the rows that are reserved.
 
 
@@ -34,6 +36,7 @@ class WarmUp:
         last_agreed_s: float = -math.inf,
         idle_duration_s: float = 0.0,
         stop_clocks: StopClocks | None = None,
+        cycle_s: float = math.inf,
     ) -> None:
         """No process that the ledger shows got beyond `earlier_end_s`.
 
@@ -58,8 +61,14 @@ class WarmUp:
         self._is_over = self._is_start_logged = False
         self._hold_monotonic_s = -math.inf  # until which the last `hold_rows` applies
         self._held_uptime_s = 0.0  # at that call
+        self._held_times_s: tuple[tuple[float, float], float] | None = None  # which it logged
         self.is_lagging = True  # until the watermarks have caught up, by one step in each round
         self.is_blocked = False  # While the gate sets this, the row time stands still.
+        self.is_isolated = False  # The gate sets this too.
+        self._cycle_s, self._elapsed_s, self._blocked_duration_s = cycle_s, 0.0, 0.0
+        # The part of the lag whose rows enter gradually. That of a restart or a stall is short.
+        has_backlog = self._idle_start_s - self._stop_row_s > MAX_WARM_UP_S
+        self._deferred_lag_s = math.inf if has_backlog else 0.0
         self.max_reserved_s = math.inf
         # For a clean stop: the latest time, and the time up to which rows were taken. None while a
         # process before this one may have got further.
@@ -69,6 +78,11 @@ class WarmUp:
     def stop_idle_duration_s(self) -> float:
         """The `idle_duration_s` that a clean stop logs."""
         return 0.0 if self._latest_s else self._idle_duration_s + self._uptime_s
+
+    @property
+    def catch_up_cycle_count(self) -> int:
+        lag_s = self._deferred_lag_s if self._is_over else 0.0
+        return deferred_rows.count_catch_up_cycles(lag_s / self._cycle_s)
 
     def compute_stop_s(self, elapsed_s: float) -> float:
         """Return the time of a stop that is `elapsed_s` after the last `advance_time`."""
@@ -89,6 +103,7 @@ class WarmUp:
         A pause may be a resumed memory image, whose original needed a whole warm-up only after its
         start or its last `hold_rows`. So that is when the downtime of a pause begins.
         """
+        self._restart_from_hold()
         if self._uptime_s and not self._latest_s:
             downtime_s = monotonic_s - self._start_monotonic_s - self._held_uptime_s
             self._idle_duration_s += min(downtime_s, self._max_downtime_s)
@@ -111,14 +126,14 @@ class WarmUp:
         Windows still close meanwhile, but none beyond `windows_end_s` under that record.
         """
         is_idle = self._uptime_s > self._duration_s and self._min_start_s > 0
-        is_waiting = self.is_blocked if now.is_agreed else is_idle
+        is_waiting = self._has_waited_long(now) if now.is_agreed else is_idle
         if not is_waiting or self._duration_s <= 2 * now.tolerance_s:  # too short for a start
             return False
         if now.is_agreed:
             if not (self._is_over and self.stop_times_s):
                 return False
             start_s = windows_end_s + self._duration_s + now.tolerance_s
-            self.logged_times_s = (start_s, self._row_s), now.time_s
+            self.logged_times_s = self._held_times_s = (start_s, self._row_s), now.time_s
         monotonic_s, self._held_uptime_s = self._start_monotonic_s + self._uptime_s, self._uptime_s
         self._hold_monotonic_s = monotonic_s + self._duration_s + now.tolerance_s
         return True
@@ -126,7 +141,7 @@ class WarmUp:
     def discard_stop(self) -> None:
         """Another process has used rows or windows since, perhaps after a shorter warm-up."""
         self._idle_start_s = self._min_start_s = -math.inf
-        self.logged_times_s = None, None
+        self.logged_times_s, self._held_times_s = (None, None), None
 
     def record_uptime(self, uptime_s: float, wall_s: float, is_resumed: bool) -> None:
         """`uptime_s` restarts after a pause or a clock jump, when `RoundTime.start_s` moves."""
@@ -134,6 +149,7 @@ class WarmUp:
             is_idle = not (self._is_over or is_resumed)
             self._idle_duration_s = (self._idle_duration_s + self._held_uptime_s) * is_idle
             self._held_uptime_s = 0.0
+        self._elapsed_s = max(0.0, uptime_s - self._uptime_s)
         self._uptime_s, self._wall_s = uptime_s, wall_s
 
     def set_share_delay(self, min_share_delay_s: float, tolerance_s: float) -> None:
@@ -154,14 +170,17 @@ class WarmUp:
             end_s, reserved_s, self.is_lagging = max(end_s, now.time_s + hold_s), None, True
         row_start_s = self._select_row_start_s(now)
         row_s = max(row_start_s, self._row_s * self._is_over)
+        self._blocked_duration_s = (self._blocked_duration_s + self._elapsed_s) * self.is_blocked
         if reserved_s is not None and (self._is_over or now.time_s >= end_s):
             self._is_over = True
-            step_s = 0.0 if self.is_blocked else now.tolerance_s
-            row_s = max(self._row_s, min(self._row_s + step_s, reserved_s))
+            lag_s = now.time_s - row_s
+            row_s = max(self._row_s, min(self._row_s + self._select_step_s(now, lag_s), reserved_s))
             row_s = max(row_s, row_start_s, now.time_s - self._max_lag_s)
-            # Rows that fall due while ledger writes fail wait for the reservation.
+            # Rows also wait for the reservation while ledger writes fail, and for a late round.
             self.is_lagging |= self.is_blocked or reserved_s < now.time_s
+            self.is_lagging |= lag_s > self._cycle_s + now.tolerance_s / 2
             self.is_lagging &= row_s < now.time_s
+            self._deferred_lag_s = min(self._deferred_lag_s, max(0.0, now.time_s - row_s))
         self._latest_s = max(self._latest_s, now.time_s)
         self._row_s = min(row_s, self._latest_s) if self.is_lagging else self._latest_s
         start_s = max(self._subtract_idle_duration(now), self._earlier_end_s)
@@ -169,11 +188,13 @@ class WarmUp:
         # The bound of `hold_rows` for windows can be ahead after a quick start. It is handed on.
         min_time_s = min(start_s, self._idle_start_s) if self._is_quick(now) else start_s
         is_past_bounds = self._row_s >= row_start_s and self._latest_s >= min_time_s
-        self.stop_times_s = (max(self._latest_s, start_s), self._row_s) if is_past_bounds else None
+        window_s = max(self._latest_s * self._is_over, start_s)  # The warm-up passes no hold.
+        self.stop_times_s = (window_s, self._row_s) if is_past_bounds else None
         self.max_reserved_s = row_start_s
         if self._is_over or now.time_s >= end_s - now.tolerance_s:
             self.logged_times_s = None, None
-            self.max_reserved_s = self._row_s + RESERVED_STEP_COUNT * now.tolerance_s
+            step_count = 0 if self.is_blocked else RESERVED_STEP_COUNT
+            self.max_reserved_s = self._row_s + step_count * now.tolerance_s
         elif is_past_bounds and not self._is_start_logged:
             self._is_start_logged = True
             self.logged_times_s = (start_s, row_start_s), now.early_start_s
@@ -187,6 +208,31 @@ class WarmUp:
         # A time that is not agreed only skips rows.
         max_time_s = self._row_s if now.is_agreed else max(start_s, now.time_s - self._max_lag_s)
         return now._replace(time_s=min(now.time_s, max_time_s), start_s=start_s)
+
+    def _select_step_s(self, now: RoundTime, lag_s: float) -> float:
+        if self.is_blocked:
+            self._deferred_lag_s += self._elapsed_s
+            return 0.0
+        if lag_s > MAX_UNDEFERRED_LAG_S or self._deferred_lag_s > lag_s:
+            self._deferred_lag_s = max(0.0, lag_s - self._elapsed_s)
+        step_s = lag_s - self._deferred_lag_s + self._elapsed_s * self.catch_up_cycle_count
+        return min(step_s, now.tolerance_s) if self._deferred_lag_s else now.tolerance_s
+
+    def _has_waited_long(self, now: RoundTime) -> bool:
+        """At `max_lag_s`, the watermarks advance again, to skip the oldest rows."""
+        min_lag_s = deferred_rows.MAX_DEFERRED_CYCLE_COUNT * self._cycle_s
+        lag_s = now.time_s - self._row_s
+        is_long = (lag_s >= min_lag_s or self.is_isolated) and self.is_blocked
+        is_long &= self._blocked_duration_s >= min(min_lag_s, MAX_WARM_UP_S)
+        return is_long and lag_s < self._max_lag_s - now.tolerance_s
+
+    def _restart_from_hold(self) -> None:
+        """Continue after a pause or a jump as a new process would from the last `hold_rows`."""
+        held_times_s, self._held_times_s = self._held_times_s, None
+        if held_times_s and self._hold_monotonic_s > self._start_monotonic_s + self._uptime_s:
+            (self._stop_s, self._stop_row_s), self._idle_start_s = held_times_s
+            self._idle_duration_s = self._held_uptime_s = 0.0
+            self._is_over = self._is_start_logged = False
 
     def _subtract_idle_duration(self, now: RoundTime) -> float:
         """Return an earlier start, unless a warm-up fits between the idle periods."""

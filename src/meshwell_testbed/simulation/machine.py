@@ -259,9 +259,10 @@ class Machine:
         while self._producer.send_batch(learner, self._round_index):
             process.run_writes(delay_ticks, self._rng)
         while self._clock.is_due(learner.next_deadline_s):
-            output = self.network.run_round(
-                learner, self._clock.get_instant(learner.next_deadline_s)
-            )
+            now = self._clock.get_instant(learner.next_deadline_s)
+            if self.slot % 2:  # On the other machines, a pause also freezes the heartbeat.
+                learner.heartbeat_s = 0.0, now.monotonic_s
+            output = self.network.run_round(learner, now)
             self._observer.event_counts.update(event.name for event in output.events)
         process.run_writes(delay_ticks, self._rng)
         self._observer.record_snapshot(learner)

@@ -1,0 +1,57 @@
+# A gap between rounds lost rows, although the process had lived through it
+
+Independent tests found that members which were paused for up to 90 s never shared 12% of all rows, and that four SIGSTOPs of 2.8 s skipped 18,000 of 45,000.
+
+## Short gaps
+
+The gap was measured between two readings of the agreed time, and steady rounds read it once per cycle. So the limit was between 2.0 and 3.4 s. It is now measured from the last round.
+That alone did not suffice: a watermark that was over 3.4 s behind skipped the overdue rows. It now lags and catches up.
+
+## Long gaps
+
+Every long gap [counted as a memory image](pause-as-image.md). An image differs from a stalled process in one way: nothing that is in the image ran during its gap.
+
+| Evidence | Blocked loop | Wait for a core | SIGSTOP | Verdict |
+| --- | --- | --- | --- | --- |
+| The thread's CPU time, and its wait in `schedstat` | Only if it computes | Yes | No | Reasoned only. A hypervisor may also count an image's gap as either. |
+| A second thread | Yes, if native | Yes | No | Reasoned only |
+| A count of kernel timers, such as TCP keepalives on a loopback connection | Yes | Yes | Yes | Reasoned only. It has no times, so the timers' slack over a long gap hides a short image. |
+| A helper process with a shared mapping | Yes | Yes | Yes | Reasoned only. An image of the learner alone could be attached to the original's helper. |
+| **A process that shares the learner's address space** | Yes | Yes | Yes | Chosen. Its readings are part of every image. |
+
+The heartbeat is made by `clone(CLONE_VM)`, runs no Python, and wakes twice a second. A gap that it covers is a **stall**. The watermarks lag, and the sums stay.
+For 16 rounds afterwards, the learner acts as if it skipped rounds, because its neighbors have closed links that it still takes for open.
+
+## What must still count as an image
+
+Take a machine or container that is frozen for 30 s.
+
+- Run A: it is thawed.
+- Run B: an image is taken at the freeze. The original runs for 30 s, shares its due rows, closes windows and is destroyed. Then the image is resumed, with its clocks advanced.
+
+Memory, disk, clocks and heartbeat are equal, and the neighbors can replay the frames of run A. Run B needs the gap's rows and the open sums dropped, so A drops them too.
+The same holds for a SIGSTOP that reaches both processes, and for a jump of the wall clock alone.
+
+## A standby during a stall
+
+The heartbeat does not show that no second copy ran. That is as for an isolated learner, and the manual excludes both. But the earlier rule happened to cover a standby that replaced a stopped learner.
+To keep that where it is possible, a stall becomes a pause once a neighbor returns the summary of a later process. **If no neighbor does, the rows of the gap are now shared twice, where they used to be skipped.**
+No rule has both: a stall without a standby looks the same as one with a standby whose neighbors conceal it.
+
+## Cost
+
+One more process per learner, without memory of its own. Tools that add up the resident memory of processes count the learner's twice.
+
+**Tests.** `tests/core/test_stalls.py` and `tests/node/test_heartbeat.py`. The simulator gives every second machine a heartbeat.
+
+## An image from before the first neighbor
+
+An expected failure showed that such an image shared rows twice if only wall clocks showed its gap. Jumps were detected only between agreed readings, so the gap moved the start, but by less than a warm-up.
+A forward step of the later clock before the first agreed reading now counts as a pause. That includes a first neighbor whose clock is over 2 s ahead.
+The cost: the repair of a slow clock in that time restarts the warm-up, and the uptime until then counts as downtime.
+Test: `test_image_from_before_the_first_neighbor_with_a_frozen_uptime_repeats_no_row`.
+
+## The phase under overload
+
+These changes made `test_skipped_rounds_move_no_schedule` fail. On 24 seeds, the earlier code reached its limit of one round in 10, and the new code in 12.
+The phase was held only while two attempts within 3 s were late, and rounds that are far apart miss that. It is now held until the skip is forgotten. The largest phase on those seeds is 0.4.
