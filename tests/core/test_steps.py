@@ -89,20 +89,7 @@ def test_no_step_of_the_largest_batch_holds_the_event_loop(tmp_path):
     assert np.min(runs, axis=0).max() < 0.002
 
 
-@pytest.mark.parametrize(
-    "step_row_count",
-    [
-        10_000,
-        pytest.param(
-            TRAINED_ROWS_PER_STEP,
-            marks=pytest.mark.xfail(
-                raises=AssertionError,
-                strict=True,
-                reason="the refit schedule sees only the steps of a large batch",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("step_row_count", [10_000, TRAINED_ROWS_PER_STEP])
 def test_large_batch_is_refitted_at_once(tmp_path, step_row_count):
     network = start_network(tmp_path)
     schedule = network.learners[0]._logged.local_model._schedule

@@ -66,7 +66,7 @@ def measure_logits(logits):
 class Member:
     def __init__(self, snapshot=PRIOR, missing_indexes=()):
         self.snapshot, self.id_flags, self.missing_indexes = snapshot, {}, missing_indexes
-        self.join = create_join(len(SIZES))
+        self.join, self.is_resending = create_join(len(SIZES)), False
         self.load_state(None)
 
     def load_state(self, state, wall_s=NOW_S):
@@ -93,7 +93,14 @@ class Member:
         ids = batch.id_hashes.tolist()
         flags = np.uint8([self.id_flags.get(item, 0) for item in ids])
         self.id_flags.update(zip(ids, (flags | ADDED_FLAGS[batch.labels]).tolist(), strict=True))
-        return send_batch(self.model, batch.select_rows(slice(None)), flags, arrival_s)
+        rows = batch.select_rows(slice(None))
+        return send_batch(self.model, rows, flags, arrival_s, self.is_resending)
+
+    def resend_rows(self, *batches):
+        """As `send_rows`, under a producer id that declares a resend."""
+        self.is_resending = True
+        self.send_rows(*batches).is_resending = False
+        return self
 
     def send_rows(self, *batches, arrival_s=NOW_S):
         """Send the batches, and run the refits of the pause that follows."""

@@ -150,11 +150,26 @@ def test_long_burst_that_has_ended_does_not_raise_the_level():
     assert gain_share > 0.5  # Its frauds, which have no signal, displace those of its period.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reports are taken to be incomplete")
-def test_complete_reports_overrule_a_trained_snapshot_that_is_too_high():
+@pytest.mark.parametrize(
+    "time_factor",
+    [
+        60,  # 83 days
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="the reports of a feed under 30 days old are taken to be incomplete",
+            ),
+        ),
+    ],
+)
+def test_complete_reports_overrule_a_trained_snapshot_that_is_too_high(time_factor):
     snapshot = TRUTH.copy()
     snapshot[0] += np.log(3)
-    assert Member(snapshot).send_rows(TRANSACTIONS, REPORTS).measure_quality().level < 2
+    batches = (scale_times(x, lambda ages: time_factor * ages) for x in (TRANSACTIONS, REPORTS))
+    level = Member(snapshot).send_rows(*batches).measure_quality().level
+    assert level == pytest.approx(1, abs=0.3)
 
 
 def test_snapshot_that_expects_an_ended_campaign_costs_under_two_percent_of_the_loss():

@@ -64,3 +64,17 @@ def test_scores_follow_a_campaign_with_late_reports(later_row_count, seed):
     batches = remove_labels(rows), reports.select_rows(reports.event_times < end_s)
     member = Member().send_rows(*batches, arrival_s=end_s)
     assert 0.7 < measure_level(member, rows, CAMPAIGN_TERM * (later_row_count == 0)) < 1.5
+
+
+@pytest.mark.parametrize("gap_s", [20_000, 500_000])
+def test_score_of_a_merchant_falls_during_a_gap_of_the_feed(gap_s):
+    """Earlier merchants had short campaigns too. Few rows follow the last one."""
+    rng, rows = np.random.default_rng(0), create_history(ROW_COUNT)
+    for index, start in enumerate(range(ROW_COUNT - 4_000, 0, -8_000)):
+        campaign = start + rng.choice(4_000, 20, replace=False)
+        rows.indexes[campaign, -1], rows.labels[campaign] = TERMINAL - index, rng.random(20) < 0.5
+    factors = []
+    for start_s in START_S + ROW_COUNT + np.array([0, gap_s]):
+        member = Member().send_rows(rows, create_history(200, start_s, seed=3), arrival_s=start_s)
+        factors.append(member.measure_terminal_factor())
+    assert factors[1] < factors[0] / 2

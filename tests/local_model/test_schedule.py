@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from meshwell.local_model.schedule import RefitSchedule
+from tests.local_model.member import PROBES, TRUTH, Member, create_history
 from tests.local_model.support import START_S, create_prior, create_rows, train_model
 
 
@@ -36,6 +37,21 @@ def test_live_feed_has_a_bounded_number_of_refits_at_its_own_phase(pattern, max_
 def test_every_batch_of_a_file_and_the_end_of_a_feed_are_fitted():
     assert list_refit_rounds([5_000] * 20) == list(range(20))
     assert 400 <= list_refit_rounds([300] * 400 + [0] * 400)[-1] <= 416
+
+
+@pytest.mark.parametrize("is_filtered", [False, True])
+def test_end_of_a_feed_is_fitted_after_its_pauses_have_used_all_credit(is_filtered):
+    row_counts = [500_000] + [300, *[0] * 19] * 9
+    rounds = list_refit_rounds([*row_counts, 300, *[0] * 40], is_filtered=is_filtered)
+    assert rounds[-1] > len(row_counts)
+
+
+def test_change_of_one_rare_parameter_gives_the_scores_of_a_restart():
+    member = Member(TRUTH.copy()).send_rows(create_history(20_000))
+    member.snapshot[PROBES[0, -1]] += 3
+    logits = member.send_rows().compute_logits()
+    restarted = member.load_state(member.model.encode_state())
+    np.testing.assert_allclose(logits, restarted.compute_logits(), atol=1e-5)
 
 
 def test_file_that_outpaces_the_refits_is_fitted_as_it_grows_and_in_the_next_cycle():

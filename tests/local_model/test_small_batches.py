@@ -79,20 +79,7 @@ def test_legitimate_rows_that_precede_their_frauds_keep_the_level():
     assert send_legitimate_rows_first()[0] > 0.7
 
 
-@pytest.mark.parametrize(
-    "row_count",
-    [
-        20_000,
-        pytest.param(
-            60_000,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a third of all rows without a fraud is a fall of the rate",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("row_count", [20_000, 60_000, 100_000])
 def test_refit_before_the_frauds_keeps_the_level(row_count):
     rows = create_history(row_count, NOW_S, seed=7)
     member = (

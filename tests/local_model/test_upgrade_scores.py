@@ -26,12 +26,6 @@ from tests.local_model.member import (
 )
 from tests.local_model.support import START_S, TERMINAL, change_code, create_prior, create_reports
 
-PARTIAL_RESEND_MARK = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a resend of the transactions without their earlier reports loses gain share",
-)
-
 
 def upgrade_member(release, names):
     """Release 0.2.0 stored no ids."""
@@ -113,12 +107,7 @@ def test_labels_for_some_rows_count_as_without_an_upgrade_after_a_resend(names):
         ("0.3.0", "transactions older-reports", "newer-reports transactions older-reports"),
         ("0.3.0", "transactions even-reports", "odd-reports transactions even-reports"),
         ("0.3.0", "transactions older-reports", "newer-reports transactions"),
-        pytest.param(
-            "0.3.0",
-            "transactions even-reports",
-            "odd-reports transactions",
-            marks=PARTIAL_RESEND_MARK,
-        ),
+        ("0.3.0", "transactions even-reports", "odd-reports transactions"),
         ("0.3.0", "transactions reports", "transactions reports"),
         ("0.3.0", "reports false-reports", "retractions transactions reports"),
         ("0.4.0", "transactions", "reports transactions"),
@@ -261,9 +250,18 @@ def test_resent_reports_do_not_undo_retractions_from_before_the_upgrade():
     assert member.measure_terminal_factor() < 2
 
 
+@pytest.mark.parametrize("has_reports", [False, True])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_old_rows_that_are_no_resend_keep_the_inherited_weights(release, has_reports):
+    member = upgrade_member(release, "labelled")
+    rows = create_history(start_s=START_S - 120_000, seed=3)
+    member.send_rows(*([remove_labels(rows), create_reports(rows, 600)] if has_reports else [rows]))
+    assert member.load_state(member.model.encode_state()).model.is_history_incomplete
+
+
 def test_resent_frauds_count_once_although_their_ids_are_unknown():
     names = "transactions reports false-reports"
-    member = Member().load_state(load_states()["0.3.0"][names][0]).send_rows(*get_batches(names))
+    member = Member().load_state(load_states()["0.3.0"][names][0]).resend_rows(*get_batches(names))
     expected = upgrade_member("0.3.0", names).send_rows(*get_batches(names))
     assert member.measure_terminal_factor() < 1.2 * expected.measure_terminal_factor()
 

@@ -45,7 +45,7 @@ def test_history_is_incomplete_until_it_is_resent(release, names):
     member = upgrade_member(release, names)
     member.send_rows(*(rows.select_rows(slice(100)) for rows in get_batches(names)))
     assert member.load_state(member.model.encode_state()).model.is_history_incomplete
-    assert not member.send_rows(*get_batches(names)).model.is_history_incomplete
+    assert not member.resend_rows(*get_batches(names)).model.is_history_incomplete
     assert not member.load_state(member.model.encode_state()).model.is_history_incomplete
 
 

@@ -42,6 +42,7 @@ class InheritedModel(msgspec.Struct, frozen=True):
     weights: bytes  # float32
     snapshot: bytes  # at the migration
     fraud_count: float
+    resent_fraud_count: int = 0  # that were declared as resent, and whose ids were unknown
 
     def compute_share(
         self,
@@ -49,7 +50,6 @@ class InheritedModel(msgspec.Struct, frozen=True):
         rows: TrainingSet | None,
         snapshot: Float32Array,
         field_sizes: Sequence[int],
-        upgrade_time_s: float,
     ) -> float:
         """Return this model's share of the scores, beside a fit to `rows`."""
         squares = (snapshot - np.frombuffer(self.snapshot, "<f4")) ** 2
@@ -59,9 +59,8 @@ class InheritedModel(msgspec.Struct, frozen=True):
         retracted_count = float((1 / sample["rate"][is_retracted]).sum())
         # A resent fraud replaces an inherited one only in the fit, which needs its transactions.
         fitted_count = float(rows.evidence.sum()) if rows else 0.0
-        resent_count = _count_resent_frauds(sample[sample["time_s"] < upgrade_time_s])
-        resent_count = max(rows.restated_count, min(resent_count, fitted_count)) if rows else 0.0
-        restated_count = retracted_count + resent_count
+        resent_count = min(self.resent_fraud_count, fitted_count)
+        restated_count = retracted_count + resent_count + (rows.restated_count if rows else 0.0)
         own_count = min(max(0.0, self.fraud_count - restated_count), MAX_INHERITED_FRAUD_COUNT)
         share = max(0.0, 1 - fitted_count / (2 * own_count + 1))
         valid_share = 1 - retracted_count / max(self.fraud_count, retracted_count, 1)
@@ -126,15 +125,6 @@ class InheritedModel(msgspec.Struct, frozen=True):
         weights, earlier = (np.frombuffer(data, "<f4") for data in (self.weights, self.snapshot))
         known = snapshot.clip(np.minimum(weights, earlier), np.maximum(weights, earlier))
         return np.asarray(snapshot - known, float)
-
-
-def _count_resent_frauds(earlier_rows: Rows) -> float:
-    """Count the frauds from before the upgrade whose period was resent, also under unknown ids."""
-    counts, is_control = 1 / earlier_rows["rate"], find_controls(earlier_rows["code"])
-    is_resent = is_control & (earlier_rows["flags"] & INHERITED == 0)
-    resent_share = counts[is_resent].sum() / max(1.0, counts[is_control].sum())
-    is_fraud = find_frauds(earlier_rows["code"]) & (is_resent.cumsum() > 0)
-    return float(resent_share * counts[is_fraud].sum())
 
 
 def is_refuted(weights: Float32Array, fitted: Float32Array, rows: TrainingSet) -> bool:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from meshwell.arrays import Float32Array, Float64Array, IntArray
+from meshwell.arrays import Float32Array, Float64Array, IndexArray, IntArray
 from meshwell.features.scores import MAX_LOGIT
 from meshwell.local_model.exposure import BLOCK_COUNT, MAX_RATE_FACTOR
 from meshwell.local_model.sample import MIN_LARGE_FIELD_SIZE, get_merchant_field
@@ -55,6 +55,7 @@ class Replay(NamedTuple):
     recent_start: int  # the first row of the last recent period
     biases: list[float]  # of the corrections, and of the filters without the snapshot
     others_shares: Float32Array  # by source, the share of its rows' evidence on other parameters
+    flood_sources: IndexArray  # with a flood, or in a campaign of many merchants
     groups: IntArray  # by field: 0 for small ones, and counting from 1 for large ones
     forecasts: (
         Float32Array  # of all fields and of each large one, from the labels known at a row's time
@@ -78,9 +79,11 @@ def replay_rows(
     )
     recent_start = _find_period_start(rows, RECENT_SHARE, MAX_RECENT_FRAUD_COUNT)
     start = min(recent_start, _find_period_start(rows, FORECAST_SHARE, MAX_FORECAST_FRAUD_COUNT))
-    terms, times = _create_terms(rows), -rows.ranks / (rows.ranks[recent_start] + 1)
+    terms, times = _create_terms(rows), _compute_times(rows, recent_start)
     others_shares = np.ones(sizes.sum(), np.float32)
-    others_shares[rows.sources] = rows.flood_factors * _limit_merchant_evidence(rows)
+    flood_counts = count_simultaneous_floods(rows)
+    others_shares[rows.sources] = rows.flood_factors * _limit_merchant_evidence(rows, flood_counts)
+    is_flood = (rows.flood_factors < 1) | (flood_counts[rows.sources] > MAX_RATE_FACTOR)
     weights, log_ratios = terms["weight"] * others_shares[rows.sources], np.log(terms["odds_ratio"])
     # The filters start at the level of all rows, however wrong the snapshot's or the declared one.
     offsets, biases = (
@@ -129,6 +132,7 @@ def replay_rows(
         recent_start,
         biases[:, 0].tolist(),
         others_shares,
+        np.unique(rows.sources[is_flood]),
         groups,
         *results,
     )
@@ -138,11 +142,20 @@ def apply_sigmoid(logits: Float32Array) -> Float32Array:
     return np.asarray(1 / (1 + np.exp(-logits.clip(-MAX_LOGIT, MAX_LOGIT))))
 
 
-def _limit_merchant_evidence(rows: TrainingSet) -> Float32Array:
+def _compute_times(rows: TrainingSet, recent_start: int) -> Float64Array:
+    """Return each row's time, in recent periods since the newest transaction or report.
+
+    Time advances with the rows. A gap in the feed adds its duration, up to one period.
+    """
+    times = -rows.ranks / (rows.ranks[recent_start] + 1)
+    ages_s = (rows.times + rows.delays).max() - rows.times
+    return np.asarray((-ages_s / (ages_s[recent_start] + 1)).clip(times - 1, times))
+
+
+def _limit_merchant_evidence(rows: TrainingSet, flood_counts: Float64Array) -> Float32Array:
     """Return factors by row that limit one merchant's flood or burst in the blend."""
     ordinary_count = min(RECENT_SHARE * (rows.evidence @ rows.is_ordinary), MAX_RECENT_FRAUD_COUNT)
     counts = np.bincount(rows.sources, rows.evidence * ~rows.is_ordinary)
-    flood_counts = count_simultaneous_floods(rows)
     others = ordinary_count + RECENT_SHARE * (counts.sum() - flood_counts * counts).clip(0)
     limits = (
         MIN_MERCHANT_FRAUD_COUNT / flood_counts + MAX_BLEND_MERCHANT_SHARE * others
