@@ -29,3 +29,6 @@ report that 0.4.0 had spread, and so overrode reopenings of the next 24 hours. B
 `remove_date_spread` put a dated report 5 s after midnight, because the local model rounds times and it must not tie with the previous day's end.
 Moving retractions past that margin in the join failed the quality report's oracle: it overrode exact reopenings within those 5 s. Now only the local model, which already
 rounds by up to 3 s, uses the margin (`separate_days`). The other readers compare exact times. The test is `tests/core/test_statement_times.py`.
+
+**A retraction dated tomorrow.** Another tester used the local date east of Greenwich. Its end was over a day ahead, so the local model replaced it by the arrival, which preceded the report.
+Such a retraction now gets the latest time that the model accepts.

@@ -66,3 +66,16 @@ def test_retraction_wins_against_a_report_that_has_only_its_date(
     for batch in batches[:: -1 if is_retraction_first else 1]:
         send_batch(network, batch)
     check_sample(network, INDEXES, FRAUD_IDS if offset_s < 0 else [])
+
+
+@pytest.mark.parametrize("is_retraction_first", [False, True])
+@pytest.mark.parametrize("lead_hours", [(1, 23), (1, 25), (14, 38), (25, 38)], ids=str)
+def test_retraction_wins_at_any_later_time_in_the_future(network, lead_hours, is_retraction_first):
+    send_batch(network, create_transactions(IDS, time_s := network.now.wall_s))
+    batches = [
+        create_reports(FRAUD_IDS, time_s + 3_600 * lead_hours[0]),
+        create_reports(FRAUD_IDS, time_s + 3_600 * lead_hours[1], RETRACTION),
+    ]
+    for batch in batches[:: -1 if is_retraction_first else 1]:
+        send_batch(network, batch)
+    check_sample(network, INDEXES, [])
