@@ -30,6 +30,7 @@ An untimed row of a `resend-` producer is searched, since its producer says that
 **Cause.** The prefix `resend-` covered only transactions and labelled rows.
 
 **Fix.** It covers reports and retractions, with their own retention. A report that waits for its transaction keeps the declaration.
+Another tester doubled the count with a cumulative dispute file on day 65, without an upgrade. So a report's id is now remembered for the whole horizon.
 
 ## With `has_late_reports = false`, an upgrade stopped all reports
 
@@ -41,3 +42,8 @@ An untimed row of a `resend-` producer is searched, since its producer says that
 Doing that for every member was rejected: those who chose the key under 0.6.0 chose it to store nothing.
 
 **Cost.** 69 bytes per row for 7 days: 83 MB at 2 rows/s, and 63 GB at 1,500. `doctor` does not predict it.
+
+## A declared resend of rows without ids was counted again
+
+**Found by** the last release's own review. The copies replaced the sampled rows without ids, but each stood for rows that the exact counts lack, although those counts had the originals.
+A copy within the period of the replaced rows now counts as already counted. The test is in `tests/core/test_resent_transactions.py`.

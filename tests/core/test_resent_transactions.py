@@ -8,9 +8,9 @@ import pytest
 from meshwell.core import BatchRequest, WriteQueue
 from meshwell.core.report_join import JoinState
 from meshwell.features import LabelCode
-from meshwell.local_model.sample import compute_keys, find_frauds
+from meshwell.local_model.sample import compute_keys, find_frauds, find_uncounted_rows
 from meshwell.storage import transaction_store
-from tests.core.network import Network
+from tests.core.network import Network, create_batch
 from tests.core.test_changed_kinds import send_row
 from tests.core.test_open_sharing_bugs import mark_open_bug
 from tests.core.test_report_join import (
@@ -144,6 +144,27 @@ def test_resend_with_ids_replaces_the_transactions_that_had_none(network, day_co
     state.local_model.refit_model(state.snapshot)
     expected_keys = compute_keys(np.array(IDS, np.uint64))
     assert sorted(state.local_model._sample["key"]) == sorted(expected_keys)
+
+
+@pytest.mark.parametrize("is_timed", [False, True])
+def test_declared_resend_of_transactions_without_ids_adds_to_no_count(
+    network, monkeypatch, is_timed
+):
+    monkeypatch.setattr("meshwell.local_model.sample.MIN_CONTROL_COUNT", 500)
+    monkeypatch.setattr("meshwell.local_model.sample.CONTROL_BYTES", 0)
+    rows = create_batch(1, row_count := 4_000)
+    rows.labels[:] = TRANSACTION
+    rows.event_times[:] = network.now.wall_s - np.arange(row_count) if is_timed else math.nan
+    send_batch(network, rows)
+    skip_days(network, 10)
+    upgrade_learner(network)
+    rows.id_hashes = np.arange(1, row_count + 1, dtype=np.uint64)
+    resend_batch(network, rows)
+    model = (state := network.learners[0]._logged).local_model
+    model.refit_model(state.snapshot)
+    assert state.transaction_count == row_count
+    assert (1 / model._sample["rate"]).sum() == pytest.approx(row_count, rel=0.2)
+    assert (1 / model._sample["rate"][find_uncounted_rows(model._sample)]).sum() < row_count / 50
 
 
 @pytest.mark.parametrize("day_count", [0, 10])
