@@ -36,6 +36,7 @@ MAX_DISPUTE_EPOCHS = 8  # Most members may be absent, so no time need get a majo
 MAX_HOLD_S = 3_600.0
 # A start has no earlier reading to hold. A schedule this far beyond the ledger's time may be a long
 # outage or a wrong date on most machines, so it is followed at once, but confirmed only later.
+# Stored rows expire by it, so without most of the roster it must last for its own length.
 MAX_UNCONFIRMED_STEP_S, STEP_CONFIRMATION_S = 600.0, 15.0
 # No clock or neighbor sets the schedule further from genesis. At the shortest round interval, it
 # then runs for 2,000 years before it reaches `wire.MAX_SCHEDULE_ROUND`.
@@ -101,9 +102,10 @@ class RoundClock:
         self._is_wall_behind = (
             last_agreed_s - now.wall_s > self._tolerance_rounds * round_interval_s
         )
-        last_agreed_s = last_agreed_s or genesis_time_s
+        self._has_stored_time, last_agreed_s = last_agreed_s > 0, last_agreed_s or genesis_time_s
         self._confirmed_offset = self._convert_offset(last_agreed_s - now.monotonic_s)
         self._step_monotonic_s = math.inf  # at which an unconfirmed step was first read
+        self._minority_monotonic_s, self.reachable_bitmap = -math.inf, 0
         self._neighbors: Sequence[PeerClock] = ()
         self.unreachable_slots: Iterable[int] = ()  # A tally that has them may be false.
         self._tallies = TallySet(own_slot, self._tolerance_rounds)
@@ -172,13 +174,19 @@ class RoundClock:
     def read_confirmed_round(self, now: Instant) -> int:
         """Return `schedule_round`, less any large forward step that has not yet lasted."""
         step_rounds = self._offset - self._confirmed_offset
-        if step_rounds * self._round_interval_s > MAX_UNCONFIRMED_STEP_S:
+        if (step_s := step_rounds * self._round_interval_s) > MAX_UNCONFIRMED_STEP_S:
             offsets_s = [now.wall_s - now.monotonic_s, *(n.wall_offset_s for n in self._neighbors)]
             lead_rounds = self._offset - self._convert_offset(max(offsets_s))
             # An isolated learner keeps its schedule, so a step lasts only while a clock shows it.
             if lead_rounds > self._tolerance_rounds or self._step_monotonic_s == math.inf:
                 self._step_monotonic_s = now.monotonic_s
-            if now.monotonic_s < self._step_monotonic_s + STEP_CONFIRMATION_S:
+            has_majority = (
+                2 * self.reachable_bitmap.bit_count() > self._tallies.roster_bitmap.bit_count()
+            )
+            if self._has_stored_time and (self.is_disputed or not has_majority):
+                self._minority_monotonic_s = now.monotonic_s
+            end_s = max(self._step_monotonic_s, self._minority_monotonic_s) + STEP_CONFIRMATION_S
+            if now.monotonic_s < min(end_s, self._step_monotonic_s + step_s):
                 return self.schedule_round - round(step_rounds)
         self._confirmed_offset = max(self._confirmed_offset, self._offset)
         self._step_monotonic_s = math.inf
