@@ -8,6 +8,7 @@ from msgspec.structs import astuple
 
 from meshwell.config import Alliance, RosterEntry, ShareDelays
 from meshwell.core import BatchRequest, Instant, Learner, LearnerSettings, LearnerStore, WriteQueue
+from meshwell.core.report_join import RANDOM_INSTANT
 from meshwell.features import BENCHMARK_FEATURES, EncodedBatch
 from meshwell.gossip import decode_frame
 from meshwell.learning import ScheduleSettings
@@ -45,6 +46,7 @@ def supply_transactions(join):
         search, rows = start_store_search(reports), join.create_rows(reports, 0.0)
         rows["day"] = max(join._first_day, GENESIS_TIME_S // 86_400 - 1)
         rows["time_s"] = np.frombuffer(reports.transaction_times)
+        rows["instant_index"] = RANDOM_INSTANT
         search.add_newer_rows(rows[rows["indexes"].any(axis=1)])
         return search
 

@@ -228,14 +228,7 @@ def test_lost_report_is_not_shared_again_under_a_raised_labelled_delay(network, 
     assert list_shared_labels(network) == [TRANSACTION, REPORT]
 
 
-arrival_mark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="is_missed is fixed when the transaction arrives"
-)
-
-
-@pytest.mark.parametrize(
-    ("clock_error_s", "delay_s"), [(0, 3), (0, 30), pytest.param(-20, 3, marks=arrival_mark)]
-)
+@pytest.mark.parametrize(("clock_error_s", "delay_s"), [(0, 3), (0, 30), (-20, 3)])
 def test_transaction_before_the_first_neighbor_admits_no_report(network, clock_error_s, delay_s):
     network.run_rounds(60)
     image, time_s = network.copy_disk(0), network.now.wall_s + 10
@@ -252,7 +245,6 @@ def test_transaction_before_the_first_neighbor_admits_no_report(network, clock_e
     assert list_shared_labels(network) == [LABELLED]
 
 
-@arrival_mark
 def test_transaction_on_a_disk_that_was_offline_at_its_instant_admits_no_report(network):
     old_image, time_s = network.copy_disk(0), network.now.wall_s + 10
     send_row(network, TRANSACTION, time_s)

@@ -54,11 +54,11 @@ def test_declared_resend_without_times_keeps_the_stored_rows(network):
     check_sample(network, INDEXES, [])
 
 
-@pytest.mark.parametrize("day_count", [9, 70])
+@pytest.mark.parametrize("day_count", [9, 125])
 def test_reused_id_is_another_transaction(network, day_count):
     send_batch(network, create_transactions(IDS, network.now.wall_s))
     old_fraud_ids = (
-        FRAUD_IDS[::2] if day_count > 61 else []
+        FRAUD_IDS[::2] if day_count > 121 else []
     )  # A report prolongs its id's retention.
     send_batch(network, create_reports([*old_fraud_ids, 399], network.now.wall_s))
     skip_days(network, day_count)
@@ -78,9 +78,19 @@ def test_reused_id_is_another_transaction(network, day_count):
         restart_learner(network, has_checkpoint=True)
 
 
+@pytest.mark.parametrize("day_count", [65, 119])
+def test_cumulative_dispute_file_counts_each_report_once(network, day_count):
+    send_batch(network, create_transactions(IDS, time_s := network.now.wall_s))
+    send_batch(network, reports := create_reports(FRAUD_IDS, time_s + 1))
+    skip_days(network, day_count)
+    assert send_batch(network, reports).duplicate_row_count == len(FRAUD_IDS)
+    assert count_reports(network) == (len(FRAUD_IDS), 0)
+
+
 @pytest.mark.parametrize("is_report_first", [False, True])
 @pytest.mark.parametrize("day_count", [30, 70])
 def test_declared_resend_counts_no_report_twice(network, day_count, is_report_first):
+    network.learners[0]._logged.join.compute_id_times = lambda *_: b""  # as in release 0.5.0
     batches = [
         create_transactions(IDS, time_s := network.now.wall_s),
         create_reports(FRAUD_IDS, time_s + 1),

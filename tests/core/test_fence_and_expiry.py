@@ -2,6 +2,7 @@
 
 import math
 import shutil
+from functools import partial
 
 import msgspec
 import pytest
@@ -34,6 +35,8 @@ def network(tmp_path):
 def test_id_that_arrives_under_a_slow_clock_lasts_its_period(
     network, offset_s, restart_count, label, retention_days
 ):
+    # A longer horizon would prolong the ids of rows without a time.
+    network.create_settings = partial(network.create_settings, dispute_horizon_days=retention_days)
     network.kill_learner(0)
     skip_time(network, 100 * DAY_S)
     network.wall_errors_s[0] = -100 * DAY_S
@@ -52,7 +55,7 @@ def test_id_that_arrives_under_a_slow_clock_lasts_its_period(
 
 def test_far_future_times_leave_no_lasting_segments(network, monkeypatch):
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 1)
-    store = network.restart_learner(0)._gate.scheduler.ids.store
+    store = network.restart_learner(0, dispute_horizon_days=60)._gate.scheduler.ids.store
     offsets_s = [years * 365 * DAY_S for years in range(1, 51)]
     network.send_rows(network.create_rows(range(1, 51), offsets_s))
     network.send_rows(network.create_rows([51]))

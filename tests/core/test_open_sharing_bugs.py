@@ -18,10 +18,7 @@ def mark_open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-gap_mark = mark_open_bug("a report about a time before the upgrade needs no timely transaction")
-
-
-@pytest.fixture(params=["new", "upgraded", pytest.param("resent", marks=gap_mark)])
+@pytest.fixture(params=["new", "upgraded", "resent"])
 def joining_network(request, tmp_path, monkeypatch):
     """Unless it is "new", all times precede the upgrade. "resent" adds local-only transactions."""
 
@@ -266,7 +263,6 @@ def test_two_copies_with_different_neighbors_share_a_row_once(tmp_path):
     assert sum(len(network.shared_rows) for network in sides) <= 1
 
 
-@mark_open_bug("the stored transaction does not show that it was skipped")
 def test_report_of_a_skipped_transaction_is_not_shared(tmp_path):
     network = Network(tmp_path, 2, has_transactions=False)
     network.run_rounds(60)

@@ -1,9 +1,9 @@
-"""A file's reports enter evenly, and none that release 0.5.0 has shared enters again."""
+"""A file's reports enter evenly, and none that had another spread enters again."""
 
 import numpy as np
 import pytest
 
-from meshwell.features import LabelCode
+from meshwell.features import EncodedBatch, LabelCode
 from meshwell.privacy import report_spread
 from meshwell.privacy.report_spread import DAY_S, compute_report_spreads_s, select_report_spreads_s
 from tests.core.network import Network
@@ -23,12 +23,37 @@ def test_spread_covers_the_longest_file_interval_that_the_delay_allows(delay_day
     assert quantiles == pytest.approx([0, 0.5, 1], abs=0.1)
 
 
-def test_report_is_late_if_its_earlier_instant_precedes_the_end_of_a_pause():
+def test_report_is_late_if_its_reported_at_precedes_the_end_of_a_pause():
     ids, passed_times_s = np.array(IDS, np.uint64), (DAY_S / 2, DAY_S, -DAY_S, DAY_S / 4)
-    times_s = select_report_spreads_s(np.zeros(len(ids)), ids, 10 * DAY_S, passed_times_s)
-    is_late = compute_report_spreads_s(ids, 5 * DAY_S) <= DAY_S / 2
-    assert times_s[is_late].max() < -DAY_S
-    assert times_s[~is_late].min() > 3.5 * DAY_S
+    times_s = np.linspace(0, DAY_S, len(ids))
+    reports = EncodedBatch(ids[:, None], ids * 0, ids, times_s)
+    spreads_s = select_report_spreads_s(times_s, reports, 10 * DAY_S, passed_times_s)
+    is_late = times_s <= DAY_S / 2
+    assert (times_s + spreads_s)[is_late].max() < -DAY_S
+    assert np.array_equal(spreads_s[~is_late], compute_report_spreads_s(ids, 10 * DAY_S)[~is_late])
+
+
+@pytest.mark.parametrize("resend_round_count", [0, 3, 90])
+@pytest.mark.parametrize("change", ["delay", "no_spread", "no_wait_for_the_transaction"])
+def test_report_is_not_shared_again_at_any_other_instant(
+    tmp_path, monkeypatch, change, resend_round_count
+):
+    """The last two changes are those of an upgrade from 0.3.0, and from 0.5.0."""
+    network = Network(tmp_path, 2)
+    network.run_rounds(100)
+    image, rows = network.copy_disk(0), network.create_rows(IDS, 0, LabelCode.FRAUD_REPORT)
+    network.send_rows(rows)
+    network.run_rounds(40)
+    assert list_shared_ids(network) == IDS
+    if change == "no_spread":
+        monkeypatch.setattr(report_spread, "MAX_DELAY_SHARE", 10)
+    rows.transaction_times = rows.event_times + 30 * (change == "no_wait_for_the_transaction")
+    network.replace_disk(0, image, delay_s=60 if change == "delay" else 3)
+    network.restart_learner(1)  # It forgets the ledger's summary.
+    network.run_rounds(resend_round_count)
+    network.send_rows(rows)
+    network.run_rounds(450)
+    assert list_shared_ids(network) == IDS
 
 
 @pytest.mark.parametrize("resend_round_count", [0, 3, 90])
@@ -107,7 +132,7 @@ def test_overdue_reports_are_shared_after_quick_restarts(
 
 
 @pytest.mark.parametrize("resend_round_count", [0, 100])
-@pytest.mark.parametrize("start_round_count", [0, 100], ids=["short spread", "long spread"])
+@pytest.mark.parametrize("start_round_count", [0, 100])
 def test_image_of_a_stopped_learner_repeats_no_overdue_report(
     tmp_path, monkeypatch, start_round_count, resend_round_count
 ):

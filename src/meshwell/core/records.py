@@ -46,6 +46,8 @@ class BatchRecord(msgspec.Struct, array_like=True, tag=0):
     repeated_rows: tuple[bytes, bytes] | None = None
     local_rows: LocalRows | None = None
     scores: bytes = b""  # As in `BatchRequest`. Reports have those of their transactions.
+    transaction_instants: bytes = b""  # This and `unchecked_times` are as in `TimedBatch`.
+    unchecked_times: bytes = b""
 
     @property
     def is_resent(self) -> bool:
@@ -138,6 +140,8 @@ def encode_log_record(record: msgspec.Struct) -> bytes:
         record.repeated_rows,
         record.local_rows,
         record.scores,
+        record.transaction_instants,
+        record.unchecked_times,
     )
     return encode_record(packed)
 

@@ -14,15 +14,19 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from meshwell.arrays import BoolArray, Float64Array, IntArray
+from meshwell.arrays import BoolArray, IntArray
 from meshwell.core.copy_sources import UNLABELLED, ControlCounts
 from meshwell.features import EncodedBatch, LabelCode, PackedBatch
 from meshwell.features.batch import EarlierIdHash
 from meshwell.native._rows import find_time_range
 from meshwell.privacy.id_memory import DAY_S, MAX_DAY
 from meshwell.privacy.id_retention import LONG_RETENTION_S, SHORT_RETENTION_S
-from meshwell.privacy.id_rules import NOT_TRAINED, RowGroup
-from meshwell.privacy.later_instants import compute_exponents, compute_offsets_s, select_instants
+from meshwell.privacy.id_rules import CLAIMS_LOST, NOT_TRAINED, TRANSACTION_CLAIMED, RowGroup
+from meshwell.privacy.later_instants import (
+    compute_instant_offsets_s,
+    count_missed_instants,
+    select_instants,
+)
 from meshwell.privacy.ledger_record import MAX_FUTURE_S
 from meshwell.privacy.scheduler import TimedBatch
 from meshwell.storage.key_segments import KeyArray
@@ -33,7 +37,8 @@ from meshwell.storage.transaction_store import Search, TransactionStore, Transac
 
 MAX_WAITING_REPORT_COUNT = 200_000  # Beyond it, batches are refused. No report is evicted.
 MISSED_TIME_S = 1.0  # The scheduler fences a report of so old a transaction, even if unfenced.
-NO_INSTANT = 255  # the `instant_index` of a transaction that was late or fenced
+# The `instant_index` of a transaction that was unfenced, and of one that was late or fenced.
+RANDOM_INSTANT, NO_INSTANT = 254, 255
 TRANSACTION = LabelCode.TRANSACTION.value
 
 
@@ -56,7 +61,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class JoinState(msgspec.Struct, frozen=True, array_like=True):
-    # A report about an earlier time needs no timely transaction. None means now, as in the
+    # Earlier transactions may have been shared without being stored. None means now, as in the
     # checkpoint of a release that had no store.
     store_start_s: UnixTime | None = None
     store: TransactionStoreState = TransactionStoreState()
@@ -73,7 +78,7 @@ class JoinResult(NamedTuple):
 
     rows: PackedBatch
     own_times: bytes  # the transactions' times for the scheduler, in which a missing one is NaN
-    own_report_times: bytes  # the reports' times for the scheduler
+    transaction_instants: bytes  # as in `TimedBatch`
     # For a producer's batch, the reports that have no transaction. Otherwise, those of `rows`.
     reports: list[Report]
     scores: bytes  # of the transactions of `rows`
@@ -91,16 +96,6 @@ def get_day(time_s: float) -> int:
     return int(min(max(time_s / DAY_S, 1), MAX_DAY))
 
 
-def _postpone_reports(times_s: Float64Array, transactions: Rows) -> Float64Array:
-    """Return times that are not before the later instant of each report's transaction.
-
-    Otherwise the snapshot would get the frauds of a backlog before its transactions.
-    """
-    indexes = transactions["instant_index"] % NO_INSTANT
-    instants_s = transactions["time_s"] + compute_offsets_s(indexes.astype(np.float64))
-    return np.where(indexes > 0, np.maximum(times_s, instants_s), times_s)
-
-
 def _join_rows(
     statements: EncodedBatch,
     transactions: Rows,
@@ -108,16 +103,21 @@ def _join_rows(
     reports: list[Report],
 ) -> JoinResult:
     """`transactions` has the stored row of each of `statements`, or its own without an id."""
-    times_s, is_missed = transactions["time_s"], transactions["instant_index"] == NO_INSTANT
-    report_times_s = statements.event_times
+    times_s, counts = transactions["time_s"], transactions["instant_index"]
+    has_instant = (counts < RANDOM_INSTANT) & (times_s >= 0) & (statements.id_hashes != 0)
+    offsets_s = compute_instant_offsets_s(counts, statements.id_hashes)
     rows = EncodedBatch(
-        transactions["indexes"], statements.labels, statements.id_hashes, report_times_s, times_s
+        transactions["indexes"],
+        statements.labels,
+        statements.id_hashes,
+        statements.event_times,
+        times_s,
     )
     hashes = {i: EarlierIdHash(value, False) for i, value in enumerate(earlier_id_hashes) if value}
     return JoinResult(
         replace(rows.pack_columns(), earlier_id_hashes=hashes),
-        np.select([is_missed, times_s >= 0], [MISSED_TIME_S, times_s], np.nan).tobytes(),
-        _postpone_reports(report_times_s, transactions).tobytes(),
+        np.select([counts == NO_INSTANT, times_s >= 0], [MISSED_TIME_S, times_s], np.nan).tobytes(),
+        np.where(has_instant, times_s + offsets_s, np.nan).tobytes(),
         reports,
         transactions["score"].tobytes(),
     )
@@ -181,22 +181,25 @@ class ReportJoin:
     def is_stored(self, rows: PackedBatch) -> bool:
         return self._count_stored_days(rows) > 0
 
-    def compute_id_times(self, rows: PackedBatch, arrival_s: float) -> bytes:
-        """Return `TimedBatch.id_times`, so that an untimed row's id lasts while it is stored.
+    def compute_id_times(self, rows: PackedBatch, share_times: bytes, arrival_s: float) -> bytes:
+        """Return `TimedBatch.id_times`, so that a resend counts once until the horizon.
 
-        The store is searched for an unknown id only if the row's time shows that it may be a copy.
+        A search of the store does that for a row with a time, but for no report.
         """
         _, latest_s, has_nan = find_time_range(rows.transaction_times)
-        if not (has_nan or latest_s > arrival_s + MAX_FUTURE_S) or not any(rows.id_hashes):
+        is_reports = rows.labels[:1] > bytes([TRANSACTION])
+        has_untimed_rows = has_nan or latest_s > arrival_s + MAX_FUTURE_S
+        if not ((is_reports or has_untimed_rows) and any(rows.id_hashes)):
             return b""
-        is_long = self._has_late_reports and rows.labels[0] != TRANSACTION
+        is_long = is_reports or (self._has_late_reports and rows.labels[0] != TRANSACTION)
         retention_s = LONG_RETENTION_S if is_long else SHORT_RETENTION_S
-        untimed_s = arrival_s + self._count_stored_days(rows) * DAY_S - retention_s
-        times_s = np.frombuffer(rows.transaction_times)
-        return np.where(times_s <= arrival_s + MAX_FUTURE_S, np.nan, untimed_s).tobytes()
+        start_s = arrival_s + self._count_stored_days(rows) * DAY_S - retention_s
+        is_timed = np.frombuffer(rows.transaction_times) <= arrival_s + MAX_FUTURE_S
+        times_s = np.frombuffer(share_times)
+        return np.where(is_reports | ~is_timed, np.fmax(times_s, start_s), times_s).tobytes()
 
     def _count_stored_days(self, rows: PackedBatch) -> int:
-        if self._has_late_reports or rows.labels[0] == TRANSACTION:
+        if self._has_late_reports or rows.labels[0] >= TRANSACTION:
             return self._horizon_day_count
         # Without a store, reports had counted for as long as the ids were remembered.
         return min(self._horizon_day_count, SHORT_RETENTION_S // DAY_S) * (self._store_start_s > 0)
@@ -243,11 +246,13 @@ class ReportJoin:
         record: TimedBatch,
         first_rows: Rows | None,
         scores: bytes = b"",
+        flags: bytes = b"",
     ) -> StoredRows:
         """Store the rows of a durable batch of transactions or labelled rows that the store lacks.
 
         `groups` has each row's `RowGroup`, and `first_rows` the stored row with its id or day 0.
-        Without `first_rows`, only the rows whose `training_labels` show a new id are stored.
+        `flags` are those that the ids had. Without `first_rows`, only the rows whose
+        `training_labels` show a new id are stored.
         """
         if first_rows is None and not (self.is_stored(rows) or self._waiting):
             return StoredRows(rows, training_labels, None)
@@ -256,14 +261,18 @@ class ReportJoin:
         # Unless this disk schedules the id, another disk may share it as a labelled row.
         share_times_s, passed_times_s = np.frombuffer(record.share_times), record.passed_times_s
         is_timely = share_times_s > passed_times_s[1]
-        if not is_timely.all():
+        if not (is_timely & (is_own_time := share_times_s == times_s)).all():
             instants_s = select_instants(share_times_s, batch.id_hashes, passed_times_s)
             is_timely = instants_s > passed_times_s[1]
-            exponents = np.ceil(compute_exponents(instants_s - share_times_s))
-            is_before_store = (times_s >= 0) & (times_s <= self._store_start_s)
-            is_before_store &= batch.labels == TRANSACTION
+            counts = count_missed_instants(instants_s - share_times_s, batch.id_hashes)
+            # Only its claim shows that a release without a store has scheduled a transaction.
+            claims = np.frombuffer(flags or bytes(rows.row_count), np.uint8)
+            was_claimed = claims & (TRANSACTION_CLAIMED | CLAIMS_LOST) == TRANSACTION_CLAIMED
+            was_claimed &= (times_s >= 0) & (times_s <= self._store_start_s)
             stored_rows["instant_index"] = np.select(
-                [is_before_store, is_timely], [0, exponents], NO_INSTANT
+                [was_claimed & (batch.labels == TRANSACTION), ~is_timely, is_own_time],
+                [0, NO_INSTANT, counts],
+                RANDOM_INSTANT,
             )
         is_new = np.frombuffer(training_labels, np.uint8) <= TRANSACTION
         stored_rows["score"] *= is_new

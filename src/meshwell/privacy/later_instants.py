@@ -34,10 +34,22 @@ def compute_phases(id_hashes: NDArray[np.uint64]) -> Float64Array:
     return (id_hashes >> 32) / 2**32  # They spread the rows that have one time.
 
 
+def count_missed_instants(offsets_s: Float64Array, id_hashes: NDArray[np.uint64]) -> Float64Array:
+    """`offsets_s` are the times from the rows' first instants to the ones that they got."""
+    counts = np.round(compute_exponents(offsets_s) - compute_phases(id_hashes)) + 1
+    return np.where(offsets_s > 0, counts, 0)
+
+
+def compute_instant_offsets_s(
+    counts: NDArray[np.uint8], id_hashes: NDArray[np.uint64]
+) -> Float64Array:
+    """The inverse of `count_missed_instants`."""
+    return (counts > 0) * compute_offsets_s(counts - 1.0 + compute_phases(id_hashes))
+
+
 def mark_labels(labels: bytes, offsets_s: Float64Array, id_hashes: NDArray[np.uint64]) -> bytes:
     """Add to each label the number of instants that its row has missed, for `unmark_rows`."""
-    counts = np.round(compute_exponents(offsets_s) - compute_phases(id_hashes)) + 1
-    marks = np.where(offsets_s > 0, MARK_STEP * counts, 0).astype(np.uint8)
+    marks = (MARK_STEP * count_missed_instants(offsets_s, id_hashes)).astype(np.uint8)
     return (np.frombuffer(labels, np.uint8) + marks).tobytes()
 
 
@@ -46,7 +58,7 @@ def unmark_rows(rows: RowArray, min_label: int, foreign_until_s: float) -> RowAr
     if rows["label"].max(initial=0) < min_label + MARK_STEP:
         return rows
     counts = (rows["label"] - min_label) // MARK_STEP
-    offsets_s = compute_offsets_s(counts - 1.0 + compute_phases(rows["id"]))
+    offsets_s = compute_instant_offsets_s(counts, rows["id"])
     is_kept = (counts == 0) | (rows["time"] - offsets_s > foreign_until_s + MAX_ROUNDING_ERROR_S)
     rows = rows.compress(is_kept)
     rows["label"] -= MARK_STEP * counts[is_kept]

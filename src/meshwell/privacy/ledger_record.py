@@ -24,7 +24,7 @@ VERSION_1_FENCE_LEAD_S = MAX_FUTURE_S + 60.0
 _ADVANCING_FIELDS = (
     *("reserved_round", "renewed_round", "last_release_round", "release_digest"),
     *("wall_s", "agreed_time_s", "watermarks_s", "used_watermarks_s", "lowered_watermarks_s"),
-    *("round_anchor", "first_start_age_s"),
+    *("round_anchor", "first_start_age_s", "skipped_times_s"),
     *("stop_times_s", "idle_start_s", "idle_duration_s", "stop_clocks"),
 )
 
@@ -100,6 +100,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, array_like=True):
     stop_clocks: StopClocks | None = None
     # If set, the reservation ends here, because a clean stop returned the rest of `watermarks_s`.
     lowered_watermarks_s: tuple[UnixTime, UnixTime, UnixTime] | None = None
+    skipped_times_s: tuple[UnixTime, ...] = ()  # from `SkippedRanges.list_recent_times_s`
 
     def lower_watermarks(self) -> "LedgerRecord":
         """Return this record with `watermarks_s` at the end of the reservation that applies."""

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshwell.arrays import Float64Array
+from meshwell.features import EncodedBatch
 from meshwell.privacy.watermark import find_unbroken_start_s
 
 MAX_DELAY_SHARE, DAY_S = 1 / 4, 86_400
@@ -28,22 +29,19 @@ def compute_report_spreads_s(id_hashes: NDArray[np.uint64], share_delay_s: float
 
 def select_report_spreads_s(
     times_s: Float64Array,
-    id_hashes: NDArray[np.uint64],
+    reports: EncodedBatch,
     share_delay_s: float,
     passed_times_s: Sequence[float],
 ) -> Float64Array:
-    """Return the spreads, but make a report late if release 0.5.0 may have shared it earlier.
+    """Return what to add to `times_s`: the spread, or a value that makes the report late.
 
-    `passed_times_s` is that of the watermark. Lemma 3 of docs/proof/privacy.md covers this.
+    No share delay or release has given a report an instant before its `reported_at`. So no unknown
+    process has shared it if that is in the own range, which `passed_times_s` of the watermark has.
     """
-    spreads_s = compute_report_spreads_s(id_hashes, share_delay_s)
-    short_spread_s = min(MAX_DELAY_SHARE * share_delay_s, DAY_S)
-    if short_spread_s == (max_spread_s := compute_max_spread_s(share_delay_s)):
+    spreads_s = compute_report_spreads_s(reports.id_hashes, share_delay_s)
+    if passed_times_s[0] == passed_times_s[1]:  # `PendingReports` decides once there is a range.
         return spreads_s
-    short_spreads_s = spreads_s * (short_spread_s / max_spread_s)
-    if passed_times_s[0] == passed_times_s[1]:  # That bound may be from a disk that went back.
-        return short_spreads_s
-    foreign_until_s = find_unbroken_start_s(passed_times_s)
     # The second more covers the rounding of a time that is close to the bound.
-    late_spreads_s = np.minimum(short_spreads_s, passed_times_s[-2] - 1 - times_s)
-    return np.where(times_s + short_spreads_s <= foreign_until_s, late_spreads_s, spreads_s)
+    late_spreads_s = np.minimum(0, passed_times_s[-2] - 1 - times_s)
+    is_late = reports.event_times <= find_unbroken_start_s(passed_times_s)
+    return np.where(is_late, late_spreads_s, spreads_s)

@@ -29,8 +29,8 @@ LOOKUP_KEY_COUNT = 256  # at a time, which bounds the blocks in memory
 def create_transaction_dtype(field_count: int) -> np.dtype[np.void]:
     """`day` is that of the row's arrival, since 1970. It is 0 in a row that was not found.
 
-    `instant_index` bounds the instant that the row got, or shows that it got none. `score` is the
-    code of its score on arrival, or 0. `source` is the kind of feed that it came from.
+    `instant_index` counts the instants that the row missed, or shows that it got none. `score` is
+    the code of its score on arrival, or 0. `source` is the kind of feed that it came from.
     """
     features = ("source", "u1"), ("indexes", "<u2", (field_count,))
     columns = ("key", "<u8"), ("time_s", "<f8"), ("day", "<u2"), ("instant_index", "u1")
