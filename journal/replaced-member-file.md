@@ -14,8 +14,8 @@ declined kinds of change in its data directory and beside its start marker (`con
 | What replaces the file | Result |
 | --- | --- |
 | Any file without the line | The column stays local, and `settings_error` says so. A backup gets the line. |
-| `init` on an existing data directory | The new file gets all three. If a release up to 0.6.0 wrote the directory, no row is shared until the operator decides. |
-| The backup's file, then `restore` | The file gets all three, also over an older `"shared"`. |
+| `init` on an existing data directory | The new file gets the blocks and the policy. Writing the columns too made an operator's own line a duplicate key. If a release up to 0.6.0 wrote the directory, no row is shared until the operator decides. |
+| The backup's file, then `restore` | The same, and an older `"shared"` becomes `"local"`. |
 | The same on a new machine | The ledger summary that neighbors return has a bit per local column (`core/column_decisions.py`). |
 
 A command that replaces only the key was the alternative. It would not help a member that lost the file with the key.

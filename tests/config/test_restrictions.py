@@ -58,7 +58,7 @@ def list_local_columns(watcher):
 
 
 def get_restrictions(config_path):
-    return {key: getattr(load_member_config(config_path), key) for key in RESTRICTIONS}
+    return {key: getattr(ConfigWatcher(config_path).config, key) for key in RESTRICTIONS}
 
 
 def replace_key(config_path):
@@ -87,9 +87,8 @@ def test_column_stays_local_until_it_is_declared_shared(config_path, copy_index,
         assert "[columns] omits distance_km" in watcher.error
         watcher.save_accepted_copy()
     create_backup(config_path, backup_directory := config_path.parent.with_name("backup"))
-    assert get_restrictions(backup_directory / "member/member.toml")["columns"] == {
-        "distance_km": "local"
-    }
+    columns = load_member_config(backup_directory / "member/member.toml").columns
+    assert columns == {"distance_km": "local"}
     update_member_file(config_path, {"columns": {"distance_km": "shared"}})
     assert (running.poll_files(), list_local_columns(running)) == ([], [])
     running.save_accepted_copy()

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from meshwell.config.model_changes import plan_change
 from meshwell.features import BENCHMARK_FEATURES, Field
+from meshwell.storage.records import RecordError
 from tests.core.network import GENESIS_TIME_S, Network
 
 COMMON_FIELD, FOUNDING_COUNT = Field(("channel",), 5), BENCHMARK_FEATURES.parameter_count
@@ -35,3 +36,17 @@ def test_only_equal_appended_fields_are_mixed(tmp_path, name, size, is_wiped):
     assert weights[0] > 1
     assert (weights[5] > 1) == (name == "terminal")
     assert all(learner.get_status().neighbors for learner in network.learners.values())
+
+
+@pytest.mark.xfail(strict=True, raises=RecordError, reason="stored rows cannot lose a field")
+def test_member_keeps_its_rows_when_it_leaves_the_fields_of_its_fork(tmp_path):
+    network = Network(tmp_path, 2)
+    base = network.alliance
+    network.run_rounds(60)
+    network.send_rows(network.create_rows(range(1, 101)))
+    for name in "wallet", "terminal":
+        features = replace(base.features, fields=(*base.features.fields, Field((name,), 7)))
+        network.alliance = replace(base, **plan_change(base, GENESIS_TIME_S, features, None))
+        learner = network.restart_learner(0)
+        network.run_rounds(10)
+    assert learner.get_status().transaction_count == 100

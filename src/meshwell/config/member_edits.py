@@ -37,7 +37,8 @@ def reinstate_restrictions(config_path: Path) -> list[str]:
     stated = Restrictions.from_config(config)
     merged = merge_restrictions(stated, load_restrictions(config_path, config))
     changes: dict[str, object] = {}
-    if names := merged.local_columns - stated.local_columns:
+    # A column that the file omits stays local anyway, and the operator may yet add its line.
+    if names := merged.local_columns.intersection(config.columns) - stated.local_columns:
         changes["columns"] = config.columns | dict.fromkeys(sorted(names), "local")
     if merged.blocked_members != stated.blocked_members:
         changes["blocked_members"] = sorted(merged.blocked_members - {config.member_id})

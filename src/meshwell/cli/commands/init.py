@@ -24,6 +24,7 @@ from meshwell.config.member_edits import reinstate_restrictions
 from meshwell.config.restrictions import (
     Restrictions,
     list_restriction_paths,
+    load_restrictions,
     save_restrictions,
 )
 from meshwell.features import DEFAULT_FEATURES
@@ -153,7 +154,11 @@ def command(
     if certificate_path := config.api_certificate_path:
         click.echo(f"API certificate:       {certificate_path}")
     click.echo(f"Key id:                {compute_key_id(card.certificates[0])}")
-    shared_names = [name for name in DEFAULT_FEATURES.column_names if name not in config.columns]
+    if local_names := load_restrictions(directory / MEMBER_FILE_NAME, config).local_columns:
+        click.echo(
+            f"Local columns:         {', '.join(sorted(local_names))}; list them in [columns]"
+        )
+    shared_names = [name for name in DEFAULT_FEATURES.column_names if name not in local_names]
     click.echo(
         f"Shared columns:        {', '.join(shared_names)}\n"
         "Any other column needs a decision, and `meshwell alliance apply` lists those; "
