@@ -70,3 +70,32 @@ def test_column_that_only_frauds_fill_raises_their_scores(is_upgraded):
     rows.indexes[frauds, -2] = MISSING_INDEX - 1
     batches = change_code(rows, LabelCode.TRANSACTION), create_late_reports(rows, 600)
     assert compute_mean_score(rows.indexes[frauds], is_upgraded, *batches) > 0.3
+
+
+PARTLY_LEARNED_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the level is 0.77 until more reports have come"
+)
+
+
+@pytest.mark.parametrize(
+    ("has_reports", "blank_row_count"),
+    [
+        *((x, count) for x in (False, True) for count in (0, 3_000, 100_000)),
+        (False, 30_000),
+        pytest.param(True, 30_000, marks=PARTLY_LEARNED_MARK),
+    ],
+)
+def test_column_that_ends_keeps_the_level(has_reports, blank_row_count):
+    """One of the column's values has most frauds, as `entry_mode` does before it is retired."""
+    rng, rows, missing_index = np.random.default_rng(1), create_history(), OFFSETS[3] - 1
+    rows.indexes[:, 2] = OFFSETS[2] + rng.integers(4, size=ROW_COUNT)
+    probabilities = FRAUD_RATE * np.where(rows.indexes[:, 2] == OFFSETS[2], 3.7, 0.1)
+    rows.labels[:] = np.diff(probabilities.cumsum() // 1, prepend=0)  # Each period has its rate.
+    rows.indexes[ROW_COUNT - blank_row_count :, 2] = missing_index
+    model = LocalModel(PRIOR, SIZES, FRAUD_RATE, None, [missing_index])
+    reports = create_late_reports(rows, ROW_COUNT / 10)
+    for batch in [change_code(rows, LabelCode.TRANSACTION), reports] if has_reports else [rows]:
+        model.learn_rows(batch)
+    rows.indexes[:, 2] = missing_index
+    score = expit(model.compute_logits(PRIOR, rows.indexes[-5_000:])).mean()
+    assert score == pytest.approx(FRAUD_RATE, rel=0.2)
