@@ -1,6 +1,7 @@
 """`meshwell forget`, checked by a search of the data directory that knows no store."""
 
 import contextlib
+import errno
 import itertools
 import json
 import random
@@ -9,6 +10,7 @@ import shutil
 import struct
 import time
 from collections import Counter
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -17,6 +19,7 @@ from click.testing import CliRunner
 
 from meshwell.cli import root_command
 from meshwell.core import BatchRequest, Learner, LearnerStore
+from meshwell.core.records import CHECKPOINT_DECODER
 from meshwell.errors import MeshwellError
 from meshwell.features import BENCHMARK_FEATURES, RowEncoder, RowKind
 from meshwell.features.local_columns import list_local_columns
@@ -24,10 +27,13 @@ from meshwell.local_features.rows import compute_keyed_hashes
 from meshwell.local_model.sample import compute_keys
 from meshwell.native._encoder import compute_id_hash
 from meshwell.native._storage import unpack_table
+from meshwell.node.model_history import ModelHistory, ModelRecord
 from meshwell.operations.forget import erase_stored_rows
 from meshwell.privacy import row_buffer
 from meshwell.storage import LocalFileSystem, StorageError, transaction_store
-from meshwell.storage.batch_log import BatchLog
+from meshwell.storage.batch_log import BatchLog, read_checkpoint
+from meshwell.storage.records import decode_record
+from meshwell.storage.segments import SegmentDirectory
 from meshwell_testbed.backtest.member_model import finish_steps
 from meshwell_testbed.simulation.disk import SimulatedCrash, SimulatedDisk
 from tests.core.network import Network, SeededSource
@@ -36,6 +42,7 @@ from tests.core.test_sharing import get_status
 from tests.local_features.test_learner import COLUMNS as DEVICE_COLUMNS
 from tests.local_features.test_learner import Member, create_history
 from tests.node.support import generate_rows, run_cluster
+from tests.operations.ledgers import flip_bit
 
 KEY, COLUMNS = bytes(range(32)), list_local_columns({})
 SETTINGS = {"delay_s": 30, "card_key": KEY, "local_columns": COLUMNS}
@@ -138,7 +145,10 @@ class History:
         ]
         self.network.send_rows(encode_rows(rows, RowKind.FRAUD_REPORTS), "reports")
 
-    def erase_card(self, file_system):
+    def read_checkpoint(self):
+        return decode_record(read_checkpoint(LocalFileSystem(), self.directory), CHECKPOINT_DECODER)
+
+    def erase_card(self, file_system, *arguments):
         def create_learner(store):
             settings, stored = network.create_settings(0, **SETTINGS), store.recover_state()
             return Learner(settings, network.alliance, stored, SeededSource(99), network.now)
@@ -146,7 +156,7 @@ class History:
         network, card = self.network, np.array([compute_id_hash("c3")], np.uint64)
         hashes = np.array([compute_id_hash("absent-1")], np.uint64), compute_keyed_hashes(card, KEY)
         return erase_stored_rows(
-            file_system, self.directory, BENCHMARK_FEATURES, *hashes, create_learner
+            file_system, self.directory, BENCHMARK_FEATURES, *hashes, create_learner, *arguments
         )
 
 
@@ -247,6 +257,102 @@ def test_damaged_segment_loses_no_further_row_and_keeps_no_erased_one(history, d
     check_erasure(disk, history)
 
 
+def test_rows_that_damage_has_lost_are_reported(history):
+    checkpoint, warnings = history.read_checkpoint(), []
+    waiting = checkpoint.scheduler.buffers[RowKind.TRANSACTIONS].segments[0]
+    stores = checkpoint.join.store, checkpoint.local_features.stores[0][1]
+    shapes = [waiting, *(shape for x in stores for shape in x.segments[0].list_shapes())]
+    paths = [SegmentDirectory(None, history.directory).get_path(x.segment_id) for x in shapes]
+    for path in paths:
+        flip_bit(path, 100)
+    history.erase_card(LocalFileSystem(), warnings.append)
+    assert {f"{path} is damaged; check the disk" for path in paths} == set(warnings[:-3])
+    assert [text.split(" were lost")[0] for text in warnings[-3:]] == [
+        "up to 256 stored transactions",
+        "up to 256 rows of the card history",
+        f"{waiting.row_count} waiting rows",
+    ]
+    history.network.start_learner(0, **SETTINGS)
+    assert get_status(history.network).skipped_row_count == waiting.row_count
+
+
+class LimitedFileSystem(LocalFileSystem):
+    """A rename fails if the directory exceeds `max_bytes`, as the write before it would have."""
+
+    def __init__(self, max_bytes):
+        self.max_bytes = max_bytes
+
+    def replace_file(self, source, destination):
+        if sum(map(len, read_image(source.parent).values())) > self.max_bytes:
+            source.unlink()
+            raise OSError(errno.ENOSPC, "No space left on device")
+        super().replace_file(source, destination)
+
+
+def test_erasure_that_commits_on_a_nearly_full_disk_completes(tmp_path):
+    history = History(tmp_path, is_stop_clean=True)
+    history.erase_card(LocalFileSystem())  # which leaves a log that is smaller than the checkpoint
+    image, outcomes = read_image(history.directory), set()
+    used_bytes = sum(map(len, image.values()))
+    for free_bytes in range(0, 2 * used_bytes, used_bytes // 16):
+        try:
+            history.erase_card(LimitedFileSystem(used_bytes + free_bytes))
+        except StorageError:
+            assert read_image(history.directory) == image
+            outcomes.add("refused")
+        else:
+            outcomes.add("erased")
+            break
+    assert outcomes == {"refused", "erased"}
+
+
+def test_model_history_keeps_no_erased_features(history):
+    def create_record(model_id, rows):
+        indexes = np.unique(ENCODER.encode_rows(rows, None).indexes).astype("<u2")
+        return ModelRecord(model_id, "local", 1.0, indexes.tobytes(), bytes(4 * len(indexes)))
+
+    erased, kept, count = history.erased_rows, history.kept_rows, BENCHMARK_FEATURES.parameter_count
+    records = [create_record(f"only-{index}", [row]) for index, row in enumerate(erased[:96])]
+    records.append(create_record("mixed", [kept[0], erased[1]]))
+    records.append(records[0]._replace(model_id="earlier", indexes=records[0].indexes[:-2]))
+    kept_records = (
+        create_record("kept", kept[:1]),
+        ModelRecord("all", "", 1, None, bytes(4 * count)),
+    )
+    with contextlib.closing(ModelHistory(history.directory / "models.sqlite", 1 << 30)) as models:
+        models.add_records([*records, *kept_records])
+        models.close()
+        history.erase_card(LocalFileSystem())
+        contents = b"".join(read_image(history.directory).values())
+        assert not any(record.indexes in contents for record in records)
+        assert (history.directory / "models.sqlite").stat().st_mode & 0o077 == 0
+        for record in kept_records:
+            parameters = models.read_parameters(record.model_id, count)
+            assert np.isfinite(parameters).sum() == len(record.parameters) // 4
+
+
+def test_ids_are_not_sorted_again_for_each_part(tmp_path, monkeypatch):
+    def count_sorts(flush_row_count):
+        monkeypatch.setattr(transaction_store, "FLUSH_ROW_COUNT", flush_row_count)
+        monkeypatch.setattr(row_buffer, "FLUSH_ROW_COUNT", flush_row_count)
+        history = History(tmp_path / str(flush_row_count), is_stop_clean=True)
+        with mock.patch.object(np, "isin", wraps=np.isin) as isin:  # It sorts both arguments.
+            history.erase_card(LocalFileSystem())
+        return isin.call_count
+
+    assert count_sorts(100) == count_sorts(400)
+
+
+@pytest.mark.xfail(strict=True, reason="The card history does not store such a row's card.")
+def test_row_that_is_dated_days_ahead_is_found_by_its_card(history):
+    history.erase_card(LocalFileSystem())
+    history.network.start_learner(0, **SETTINGS)
+    rows = create_rows([3_003], history.network.now.wall_s + 3 * 86_400)
+    history.network.send_rows(encode_rows(rows, RowKind.TRANSACTIONS))
+    stop_learner(history.network)
+    assert history.erase_card(LocalFileSystem()).found_card_count == 1
+
+
 def test_trees_are_fitted_again(tmp_path):
     member = Member(tmp_path)
     member.load_history(columns := create_history()[0])
@@ -308,8 +414,16 @@ def test_command_erases_from_a_killed_learner(tmp_path):
         with pytest.raises(MeshwellError, match="card id number 2"):
             run_command("forget", "--card", "c3", "--card", "4.1E+15")
         assert "pass --card or --transaction" in run_command("forget")
+        for encoding in "utf-16", "utf-16-le", "cp1252":
+            with pytest.raises(MeshwellError, match="not UTF-8"):
+                run_command("forget", "--transaction", "-", text="t1\r\né".encode(encoding))
+        with pytest.raises(MeshwellError, match="transaction id number 1"):
+            run_command("forget", "--transaction", "t\udcff")
         shutil.copytree(directory, directory / "replaced-1")
-        output = run_command("forget", "--card", "-", "--transaction", "t5", text="c3\r\n\nc7\nc99")
+        (directory / ".restore.1").mkdir()  # It stays, as does one of another user.
+        text = "c3\r\n\nc7\nc99".encode("utf-8-sig")
+        output = run_command("forget", "--card", "-", "--transaction", "t5", text=text)
+        assert ".restore.1 may" in output
         assert (
             "Erased 61 transactions. Found 2 of 3 cards." in output and "replaced-1 may" in output
         )

@@ -151,7 +151,7 @@ def test_loss_of_one_file_loses_no_row_and_is_repaired(rig, file_index):
 
 
 @pytest.mark.parametrize("position", [0.0, 0.5, 0.99])
-def test_damage_to_two_files_loses_one_stripe(rig, position):
+def test_damage_to_two_files_loses_only_their_blocks(rig, position):
     id_hashes = list(range(1, 1 + 40 * BLOCK_ROW_COUNT))
     for path in create_segment(rig, id_hashes)[:2]:
         data = bytearray(path.read_bytes())
@@ -161,7 +161,7 @@ def test_damage_to_two_files_loses_one_stripe(rig, position):
     for start in range(0, len(id_hashes), 32):  # So few ids are found without a scan.
         found |= rig.find_rows([*id_hashes[start : start + 32], 10**9 + start])
     scanned = rig.find_rows(id_hashes)
-    assert len(scanned) == len(id_hashes) - 4 * BLOCK_ROW_COUNT
+    assert len(scanned) == len(id_hashes) - 2 * BLOCK_ROW_COUNT
     assert scanned.items() <= found.items() <= rig.expected.items()
     rig.run_tasks()
     assert rig.find_rows(id_hashes) == scanned

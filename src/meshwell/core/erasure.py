@@ -3,6 +3,7 @@
 The id memory and the ledger stay as they are. They alone keep a row from being shared twice.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import chain
 from typing import NamedTuple, TypeVar
@@ -12,10 +13,10 @@ from msgspec.structs import replace
 
 from meshwell.core.records import Checkpoint
 from meshwell.core.report_join import JoinState
-from meshwell.features import LabelCode
+from meshwell.features import LabelCode, RowKind
 from meshwell.local_features import LocalFeatureState
 from meshwell.local_features.card_index import HISTORY_DTYPE
-from meshwell.local_features.labels import STATEMENT_DTYPE
+from meshwell.local_features.labels import STATEMENT_DTYPE, find_members
 from meshwell.local_features.rows import CARD_MASK
 from meshwell.local_model import formats, sample
 from meshwell.privacy import SchedulerState, retractions
@@ -25,8 +26,9 @@ from meshwell.privacy.row_buffer import RowBuffer, RowBufferState, create_row_dt
 from meshwell.privacy.scheduler import LABEL_CODES
 from meshwell.storage.key_segments import KeyArray
 from meshwell.storage.segments import SegmentDirectory
-from meshwell.storage.transaction_segments import Rows
-from meshwell.storage.transaction_store import TransactionStore
+from meshwell.storage.stripes import scan_stripes
+from meshwell.storage.transaction_segments import BLOCK_ROW_COUNT, Rows
+from meshwell.storage.transaction_store import TransactionStore, TransactionStoreState
 
 T = TypeVar("T")
 MAX_TIME_S = 1e21  # as in `UnixTime`
@@ -36,6 +38,11 @@ class Erasure(NamedTuple):
     checkpoint: Checkpoint
     found_card_count: int
     found_transaction_count: int
+    parameter_indexes: set[tuple[int, ...]]  # of each erased row
+    # The rows of damaged blocks that no parity restores. The first two are upper bounds.
+    lost_transaction_count: int
+    lost_history_row_count: int
+    lost_waiting_counts: Counter[RowKind]
 
 
 def _remove_rows(data: bytes, dtype: np.dtype[np.void], column: str, values: KeyArray) -> bytes:
@@ -56,21 +63,22 @@ class Eraser:
     ) -> None:
         self._directory, self._field_count = directory, field_count
         self._create_id: Callable[[], int] = segment_ids.__next__
-        self._ids = np.empty(0, np.uint64)
+        self._ids = np.empty(0, np.uint64)  # sorted
+        self._parameter_indexes, self._lost_counts = set[tuple[int, ...]](), Counter[RowKind]()
         self._found_ids, self._found_cards = set[int](), set[int]()
 
     def erase_rows(
         self, checkpoint: Checkpoint, id_hashes: KeyArray, card_hashes: KeyArray
     ) -> Erasure:
         """`card_hashes` are the results of `compute_keyed_hashes`."""
-        self._ids, quality = id_hashes, checkpoint.quality
-        cards = card_hashes & np.uint64(CARD_MASK)
+        self._ids, quality = np.unique(id_hashes), checkpoint.quality
+        cards = np.unique(card_hashes & np.uint64(CARD_MASK))
         local_features = self._erase_card_history(checkpoint.local_features, cards)  # adds ids
         days = {
             start_s: replace(day, statements=_remove_keys(day.statements, self._ids))
             for start_s, day in quality.days.items()
         }
-        checkpoint = replace(
+        erased = replace(
             checkpoint,
             local_features=local_features,
             join=self._erase_join(checkpoint.join),
@@ -78,15 +86,42 @@ class Eraser:
             local_model=checkpoint.local_model and self._erase_sample(checkpoint.local_model),
             quality=replace(quality, days=days),
         )
-        return Erasure(checkpoint, len(self._found_cards), len(self._found_ids))
+        return Erasure(
+            erased,
+            len(self._found_cards),
+            len(self._found_ids),
+            self._parameter_indexes,
+            self._count_lost_rows(checkpoint.join.store),
+            sum(self._count_lost_rows(store) for _, store in checkpoint.local_features.stores),
+            self._lost_counts,
+        )
+
+    def _count_lost_rows(self, store: TransactionStoreState) -> int:
+        """Only the segments in which the erasure found damage are read again."""
+        return BLOCK_ROW_COUNT * sum(
+            blocks.count(None)
+            for segment in store.segments
+            if any(self._directory.is_faulty(shape.segment_id) for shape in segment.list_shapes())
+            for blocks in scan_stripes(
+                self._directory, segment.list_shapes(), 0, segment.count_blocks()
+            )
+        )
+
+    def _collect_indexes(self, rows: Rows, is_erased: Rows) -> Rows:
+        """Return `is_erased`."""
+        self._parameter_indexes.update(map(tuple, rows["indexes"][is_erased].tolist()))
+        return is_erased
+
+    def _find_rows(self, rows: Rows) -> Rows:
+        return self._collect_indexes(rows, self._find_ids(rows["id"]))
 
     def _find_ids(self, id_hashes: KeyArray) -> Rows:
-        is_found = np.isin(id_hashes, self._ids)
+        is_found = find_members(self._ids, id_hashes)
         self._found_ids.update(id_hashes[is_found].tolist())
         return is_found
 
     def _find_cards(self, rows: Rows, cards: KeyArray) -> Rows:
-        is_found = np.isin(owners := rows["key"] & np.uint64(CARD_MASK), cards)
+        is_found = find_members(cards, owners := rows["key"] & np.uint64(CARD_MASK))
         if rows.dtype != HISTORY_DTYPE:  # The key of a row without a card has the hash of its id.
             is_found &= rows["has_card"]
         self._found_cards.update(owners[is_found].tolist())
@@ -102,7 +137,7 @@ class Eraser:
                 ids = [rows["id"][self._find_cards(rows, cards)] for rows in reader]
                 self._ids = np.unique(np.concatenate([self._ids, *ids]))
         for store in stores.values():
-            store.erase_rows(lambda rows: self._find_ids(rows["id"]))
+            store.erase_rows(self._find_rows)
         states = [
             (x, store.create_checkpoint()[0]) for x, store in stores.items() if not store.is_empty
         ]
@@ -124,7 +159,10 @@ class Eraser:
         store = TransactionStore(state.store, self._directory, self._field_count, self._create_id)
         rows, reports = store.find_rows(self._ids, MAX_DAY), state.waiting_reports
         self._find_ids(self._ids[rows["day"] > 0])
-        store.erase_rows(lambda stored: np.isin(stored["key"], rows["key"]), self._ids)
+        keys = np.sort(rows["key"])
+        store.erase_rows(
+            lambda x: self._collect_indexes(x, find_members(keys, x["key"])), self._ids
+        )
         is_erased = self._find_ids(np.array([report.id_hash for report in reports], np.uint64))
         return replace(
             state,
@@ -143,9 +181,12 @@ class Eraser:
                 label = min(rows["label"].item(0), LabelCode.FRAUD_REPORT)
                 kind = next(kind for kind, codes in LABEL_CODES.items() if label in codes)
                 deferred_counts[kind] += len(rows)
+        buffers = {kind: self._erase_buffer(kind, x, dtype) for kind, x in state.buffers.items()}
+        if not backlog:  # The next start then counts `deferred_counts` as skipped.
+            deferred_counts = dict(Counter(deferred_counts) + self._lost_counts)
         return replace(
             state,
-            buffers={kind: self._erase_buffer(item, dtype) for kind, item in state.buffers.items()},
+            buffers=buffers,
             backlog=backlog,
             deferred_counts=deferred_counts,
             withdrawals=remove_ids(state.withdrawals, retractions.WITHDRAWAL_DTYPE, self._ids),
@@ -154,9 +195,11 @@ class Eraser:
         )
 
     def _keep_rows(self, rows: Rows) -> Rows:
-        return np.asarray(rows[~self._find_ids(rows["id"])])
+        return np.asarray(rows[~self._find_rows(rows)])
 
-    def _erase_buffer(self, state: RowBufferState, dtype: np.dtype[np.void]) -> RowBufferState:
+    def _erase_buffer(
+        self, kind: RowKind, state: RowBufferState, dtype: np.dtype[np.void]
+    ) -> RowBufferState:
         """The other rows keep their times, so they fall due as before."""
 
         def open_buffer(state: RowBufferState, read_ahead_s: float) -> RowBuffer:
@@ -171,7 +214,9 @@ class Eraser:
             source.take_rows(-MAX_TIME_S, -MAX_TIME_S)  # which lets it read ahead
             if read_blocks := source.create_read_task():
                 read_blocks()()
-            arrays = list(map(self._keep_rows, source.take_rows(-MAX_TIME_S, MAX_TIME_S)))
+            arrays = list(source.take_rows(-MAX_TIME_S, MAX_TIME_S))
+            self._lost_counts[kind] += row_count - sum(map(len, arrays))
+            arrays = list(map(self._keep_rows, arrays))
             if part.segments and sum(map(len, arrays)) == row_count:
                 kept_segments += part.segments
                 continue
@@ -187,9 +232,9 @@ class Eraser:
         state, dtype = formats.decode_state(data), sample.create_row_dtype(self._field_count)
         keys, tables = sample.compute_keys(self._ids), {}
         for name in "sample", "new_rows", "replaced_rows":
-            table = getattr(state, name)
-            self._find_ids(self._ids[np.isin(keys, np.frombuffer(table, dtype)["key"])])
-            tables[name] = _remove_rows(table, dtype, "key", keys)
+            rows = np.frombuffer(getattr(state, name), dtype)
+            self._find_ids(self._ids[np.isin(keys, rows["key"])])
+            tables[name] = rows[~self._collect_indexes(rows, np.isin(rows["key"], keys))].tobytes()
         unjoined_keys = np.setdiff1d(np.frombuffer(state.unjoined_keys, "<u8"), keys).tobytes()
         state = replace(state, unjoined_keys=unjoined_keys, **tables)
         return formats.pack_state(state, self._field_count)

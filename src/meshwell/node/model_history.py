@@ -1,9 +1,13 @@
 """The bounded history of served models, in SQLite. One thread uses it."""
 
 import contextlib
+import operator
+import os
 import sqlite3
 import zlib
-from collections.abc import Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Sequence
+from functools import reduce
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -11,6 +15,7 @@ import numpy as np
 
 from meshwell.arrays import Float32Array
 from meshwell.storage import StorageError
+from meshwell.storage.errors import convert_os_errors
 
 FORMAT_VERSION = 1
 PAGE_BYTES = 1_024  # A commit writes at least three pages.
@@ -97,6 +102,43 @@ class ModelHistory:
         with self._open_transaction() as database:
             rows = database.execute(_LIST_QUERY, (before_s, count))
             return [dict(zip(ModelRecord._fields, row, strict=False)) for row in rows]
+
+    def erase_rows(self, rows: Collection[Sequence[int]], field_sizes: Sequence[int]) -> None:
+        """Delete each incomplete record that has all parameter indexes of one of `rows`.
+
+        A copy replaces the file, because its free pages have deleted records. The caller syncs the
+        directory.
+        """
+        fields = np.repeat(np.arange(len(field_sizes)), field_sizes).tolist()
+        bits = defaultdict[int, bytearray](lambda: bytearray(len(rows) // 8 + 1))
+        for number, row in enumerate(rows):
+            for index in row:
+                bits[index][number // 8] |= 1 << number % 8
+        bitmaps = {index: int.from_bytes(x) for index, x in bits.items()}  # of rows, by parameter
+
+        def has_erased_row(data: bytes) -> bool:
+            matches = defaultdict[int, int](int)  # It lacks the fields that were appended since.
+            for index in np.frombuffer(data, "<u2").tolist():
+                if index < len(fields):  # A restore may have removed an appended field.
+                    matches[fields[index]] |= bitmaps.get(index, 0)
+            return reduce(operator.and_, matches.values(), -1) > 0
+
+        copy_path = self._path.with_name(f"{self._path.name}.new")
+        with self._open_transaction() as database:
+            database.create_function("has_erased_row", 1, has_erased_row)
+            database.execute(
+                "DELETE FROM models WHERE indexes NOT NULL AND has_erased_row(indexes)"
+            )
+            database.commit()
+            for path in self._path.parent.glob(f"{copy_path.name}*"):  # with its journal
+                path.unlink()
+            copy_path.touch(0o600)
+            database.execute("VACUUM INTO ?", (str(copy_path),))
+        self.close()  # which removes the write-ahead log
+        with convert_os_errors("replace", self._path):
+            with copy_path.open("rb") as file:
+                os.fsync(file.fileno())
+            copy_path.replace(self._path)
 
     def close(self) -> None:
         database, self._database = self._database, None

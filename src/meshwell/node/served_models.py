@@ -25,7 +25,7 @@ from meshwell.node.model_history import ModelHistory, ModelRecord
 from meshwell.node.rate_limit import TokenBucket
 from meshwell.storage import CorruptionError, LocalFileSystem, StorageError
 from meshwell.storage.errors import convert_os_errors
-from meshwell.storage.record_file import PIN_FILE_NAME, read_record_file, write_record_file
+from meshwell.storage.record_file import PIN_FILE_NAME, read_pin, write_record_file
 
 T = TypeVar("T")
 
@@ -71,7 +71,7 @@ class ServedModels:
         self.error: str | None = None  # why the history lacks recent models
         self._pinned: ServedModel | None = None
         try:
-            if (data := read_record_file(FILE_SYSTEM, self._pin_path)) is not None:
+            if (data := read_pin(FILE_SYSTEM, directory)) is not None:
                 self._pinned = ServedModel(
                     self._spec_hash,
                     np.frombuffer(data.ljust(4 * features.parameter_count, b"\0"), "<f4"),

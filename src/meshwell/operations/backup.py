@@ -60,7 +60,7 @@ from meshwell.storage import (
 )
 from meshwell.storage.batch_log import CHECKPOINT_FILE_NAME, verify_batch_log
 from meshwell.storage.ledger_merge import salvage_chain, salvage_entries, write_entries
-from meshwell.storage.record_file import PIN_FILE_NAME, read_record_file, write_record_file
+from meshwell.storage.record_file import PIN_FILE_NAME, read_pin, write_record_file
 from meshwell.storage.records import encode_record
 from meshwell.storage.salvage_file_system import SalvageFileSystem
 from meshwell.storage.segments import SEGMENT_PATTERN
@@ -124,10 +124,15 @@ def create_backup(
         member_directory = staging_directory / MEMBER_DIRECTORY_NAME
         for directory in (staging_directory, log_directory, member_directory):
             FILE_SYSTEM.create_directory(directory)
-        copy_pin(config.data_directory, log_directory)
+        try:
+            copy_pin(config.data_directory, log_directory)
+        except CorruptionError as error:
+            on_warning(f"{error}; the backup has no pin, so pin the model again")
         # The ledger is last, so that it reserves every round that the batch log contains.
         for path in copy_rows(FILE_SYSTEM, config.data_directory, log_directory):
-            on_warning(f"{path} is damaged; its intact blocks are kept")
+            on_warning(
+                f"{path} is damaged; the backup has the blocks that are intact or repairable"
+            )
         try:
             verify_ledger(config.data_directory, file_system)
         except CorruptionError as error:
@@ -193,7 +198,7 @@ def stage_output(path: Path) -> Iterator[Path]:
 
 
 def copy_pin(source_directory: Path, destination_directory: Path) -> None:
-    if pin := read_record_file(FILE_SYSTEM, source_directory / PIN_FILE_NAME):
+    if pin := read_pin(FILE_SYSTEM, source_directory):
         write_record_file(FILE_SYSTEM, destination_directory / PIN_FILE_NAME, pin)
 
 

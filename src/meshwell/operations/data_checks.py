@@ -1,6 +1,8 @@
 """Read-only checks of the logs in a data directory or a backup."""
 
 import collections
+import os
+import stat
 from contextlib import suppress
 from pathlib import Path
 
@@ -8,7 +10,10 @@ from meshwell.config import MemberConfig, load_member_alliance
 from meshwell.core import LearnerSettings, LedgerRecord, decode_ledger_record, read_start_marker
 from meshwell.core.ownership import check_stored_identity
 from meshwell.core.recovery import get_identity
+from meshwell.errors import MeshwellError
+from meshwell.paths import is_present
 from meshwell.storage import (
+    BATCH_LOG_FORMAT,
     LEDGER_FORMAT,
     CorruptionError,
     FileSystem,
@@ -17,6 +22,7 @@ from meshwell.storage import (
     read_ledger,
     salvage_ledger,
 )
+from meshwell.storage.batch_log import CHECKPOINT_FILE_NAME
 from meshwell.storage.ledger_merge import unwrap_record
 from meshwell.storage.salvage_file_system import SalvageFileSystem
 
@@ -29,6 +35,33 @@ def check_owner(
     alliance = load_member_alliance(config)
     identity = get_identity(LearnerSettings.from_config(config), alliance)
     check_stored_identity(file_system, directory, identity, alliance.features)
+
+
+def check_user(config_path: Path, directory: Path) -> None:
+    """Raise unless the learner can read the files, of mode 0600, that this user would write.
+
+    Its logs show the learner's user. The owner of `directory` does not: it may be a volume that the
+    learner reaches by its group. Without logs, only root is refused, since it ignores permissions.
+    """
+    names = CHECKPOINT_FILE_NAME, BATCH_LOG_FORMAT.file_name, LEDGER_FORMAT.file_name
+    paths = [directory / name for name in names if is_present(directory / name)][:1]
+    if not paths and os.geteuid() == 0:
+        paths = list(filter(is_present, (directory, config_path)))
+    for path in paths:
+        if (metadata := path.stat()).st_uid != os.geteuid():
+            raise MeshwellError(
+                f"{path} belongs to user {metadata.st_uid}, who could not read the files of user "
+                f"{os.geteuid()}; run this as that user"
+            )
+        if (
+            path == directory
+            and metadata.st_mode & stat.S_IWGRP
+            and metadata.st_gid != os.getegid()
+        ):
+            raise MeshwellError(
+                f"{path} is a volume of group {metadata.st_gid}, which could not read the files of "
+                "root; run this as the learner's user"
+            )
 
 
 def verify_ledger(directory: Path, file_system: FileSystem = FILE_SYSTEM) -> None:

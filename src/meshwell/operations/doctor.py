@@ -26,6 +26,7 @@ from meshwell.config.creation import select_noise_multiplier
 from meshwell.config.description import format_time
 from meshwell.config.marker_location import check_start_marker_location
 from meshwell.config.validation import is_loopback_host, parse_address
+from meshwell.core.store import find_damaged_segments
 from meshwell.errors import MeshwellError
 from meshwell.features import check_cardholder_columns
 from meshwell.node.sockets import create_listener
@@ -41,9 +42,10 @@ from meshwell.operations.learner_checks import check_running_learner, is_current
 from meshwell.operations.peer_checks import check_peers, select_neighbors
 from meshwell.paths import is_present
 from meshwell.privacy import calibrate_noise_multiplier
-from meshwell.storage import LEDGER_FORMAT, CorruptionError
+from meshwell.storage import BATCH_LOG_FORMAT, LEDGER_FORMAT, CorruptionError, StorageError
 from meshwell.storage.batch_log import verify_batch_log
 from meshwell.storage.log_file import LogFile
+from meshwell.storage.record_file import read_pin
 from meshwell.storage.salvage_file_system import is_medium_error
 
 MIN_FREE_BYTES = 1 << 30
@@ -70,6 +72,7 @@ def run_checks(config_path: Path, include_all_members: bool = False) -> Iterator
     yield from _check_alliance(config_path, config, alliance)
     yield from _check_disk(config.data_directory)
     yield from _check_logs(config)
+    yield from _check_pin(config.data_directory)
     yield from _check_start_marker(config_path, config)
     linked_ids = []
     try:
@@ -213,6 +216,8 @@ def _check_logs(config: MemberConfig) -> Iterator[Finding]:
         if LogFile(FILE_SYSTEM, directory, LEDGER_FORMAT).was_created():
             verify_ledger(directory)
         verify_batch_log(FILE_SYSTEM, directory)
+        if LogFile(FILE_SYSTEM, directory, BATCH_LOG_FORMAT).was_created():
+            yield from _check_segments(directory)
     except CorruptionError as error:
         yield Finding(FAILURE, "data", f"{error}; {advice}")
     except MeshwellError as error:
@@ -220,6 +225,22 @@ def _check_logs(config: MemberConfig) -> Iterator[Finding]:
             f"; if the error is permanent, {advice}" if is_medium_error(error.__cause__) else ""
         )
         yield Finding(FAILURE, "data", f"{error}{suffix}")
+
+
+def _check_segments(directory: Path) -> Iterator[Finding]:
+    read_errors: list[StorageError] = []
+    for path in find_damaged_segments(FILE_SYSTEM, directory, read_errors.append):
+        message = f"{path} is damaged; check the disk. A learner repairs it within a day, if it can"
+        yield Finding(WARNING, "data", message)
+    for message in sorted(set(map(str, read_errors))):
+        yield Finding(WARNING, "data", f"{message}; check the disk")
+
+
+def _check_pin(directory: Path) -> Iterator[Finding]:
+    try:
+        read_pin(FILE_SYSTEM, directory)
+    except StorageError as error:
+        yield Finding(FAILURE, "data", f"{error}; pin again, or the learner will not start")
 
 
 def _check_start_marker(config_path: Path, config: MemberConfig) -> Iterator[Finding]:

@@ -4,8 +4,8 @@ One rename commits the erasure. Opening the directory afterwards, here or at the
 start, replaces the old checkpoint and removes the old segments.
 """
 
-import os
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import closing
 from pathlib import Path
@@ -23,7 +23,9 @@ from meshwell.features.spelling import DecimalMark
 from meshwell.features.transactions import IdRule, compute_earlier_id_hash
 from meshwell.local_features.rows import compute_keyed_hashes
 from meshwell.node.daemon import recover_learner
-from meshwell.operations.data_checks import FILE_SYSTEM, check_owner
+from meshwell.node.model_history import ModelHistory
+from meshwell.node.served_models import HISTORY_FILE_NAME
+from meshwell.operations.data_checks import FILE_SYSTEM, check_owner, check_user
 from meshwell.paths import is_present
 from meshwell.storage import BATCH_LOG_FORMAT, FileSystem, StorageError
 from meshwell.storage.batch_log import read_checkpoint, replace_batch_log
@@ -34,18 +36,20 @@ from meshwell.storage.staging import RESTORE_PREFIX, remove_orphaned_directories
 
 
 def forget_rows(
-    config_path: Path, transaction_ids: Sequence[str], card_ids: Sequence[str]
-) -> tuple[Erasure, list[Path]]:
-    """Also return the directories in which a restore has kept earlier files."""
+    config_path: Path,
+    transaction_ids: Sequence[str],
+    card_ids: Sequence[str],
+    on_warning: Callable[[str], object],
+) -> Erasure:
     watcher = ConfigWatcher(config_path)
     config, directory = watcher.config, watcher.config.data_directory
+    hashes = _hash_ids("transaction", transaction_ids)  # first, because it validates them
     earlier_hashes = [item.value for item in map(compute_earlier_id_hash, transaction_ids) if item]
-    id_hashes = np.array(_hash_ids("transaction", transaction_ids) + earlier_hashes, np.uint64)
+    id_hashes = np.array(hashes + earlier_hashes, np.uint64)
     card_hashes = _hash_cards(config, card_ids)
     if not is_present(directory / BATCH_LOG_FORMAT.file_name):
         raise MeshwellError(f"{directory} has no {BATCH_LOG_FORMAT.file_name}")
-    if os.geteuid() != (owner_id := directory.stat().st_uid):
-        raise MeshwellError(f"{directory} belongs to user {owner_id}; run this as that user")
+    check_user(config_path, directory)
     check_unlocked(FILE_SYSTEM, directory)
     check_owner(config, directory)
     erasure = erase_stored_rows(
@@ -55,9 +59,12 @@ def forget_rows(
         id_hashes,
         card_hashes,
         lambda store: recover_learner(config_path, watcher, store, Learner),
+        on_warning,
     )
     remove_orphaned_directories(directory, RESTORE_PREFIX)
-    return erasure, sorted(directory.glob("replaced-*"))
+    for path in *sorted(directory.glob("replaced-*")), *directory.glob(f"{RESTORE_PREFIX}*"):
+        on_warning(f"{path} may still have these rows; delete it")
+    return erasure
 
 
 def erase_stored_rows(
@@ -67,9 +74,11 @@ def erase_stored_rows(
     id_hashes: KeyArray,
     card_hashes: KeyArray,
     create_learner: Callable[[LearnerStore], Learner],
+    on_warning: Callable[[str], object] = lambda message: None,
 ) -> Erasure:
     """A learner first moves any logged batches into a checkpoint. It runs no round."""
-    while not (erasure := _commit_erasure(file_system, directory, spec, id_hashes, card_hashes)):
+    arguments = file_system, directory, spec, id_hashes, card_hashes, on_warning
+    while not (erasure := _commit_erasure(*arguments)):
         with closing(LearnerStore(file_system, directory)) as store:
             if write := create_learner(store).take_write(WriteQueue.BATCH_LOG):
                 store.execute_write(write)
@@ -85,8 +94,12 @@ def _commit_erasure(
     spec: FeatureSpec,
     id_hashes: KeyArray,
     card_hashes: KeyArray,
+    on_warning: Callable[[str], object],
 ) -> Erasure | None:
-    """Return None unless a checkpoint of the current format has all rows."""
+    """Return None unless a checkpoint of the current format has all rows.
+
+    Damage is reported before the commit, which removes the damaged files.
+    """
 
     def raise_error(error: StorageError) -> None:
         raise error  # An unreadable block may have a row to erase, or rows to keep.
@@ -94,7 +107,9 @@ def _commit_erasure(
     with closing(LearnerStore(file_system, directory)) as store:
         if (read_checkpoint(file_system, directory) or b"\0")[0] < RECORD_VERSION:
             return None
-        _, checkpoint, log_records, segments = store.recover_state(on_read_error=raise_error)
+        _, checkpoint, log_records, segments = store.recover_state(
+            lambda path: on_warning(f"{path} is damaged; check the disk"), raise_error
+        )
         records = list(log_records)
         if checkpoint is None or any(isinstance(record, BatchRecord) for record in records):
             return None
@@ -105,10 +120,29 @@ def _commit_erasure(
         erasure = eraser.erase_rows(checkpoint, id_hashes, card_hashes)
         data, scheduler = encode_record(erasure.checkpoint), erasure.checkpoint.scheduler
         for index, record in enumerate(records):
-            if isinstance(record, BacklogRecord) and scheduler.backlog:
-                records[index] = replace(record, deferred_counts=scheduler.deferred_counts)
+            if isinstance(record, BacklogRecord):
+                counts = dict(Counter(record.deferred_counts) + erasure.lost_waiting_counts)
+                counts = scheduler.deferred_counts if scheduler.backlog else counts
+                records[index] = replace(record, deferred_counts=counts)
+        _report_lost_rows(erasure, on_warning)
+        # After the commit, a repeated command would not find the rows' features.
+        if erasure.parameter_indexes and file_system.has_file(
+            path := directory / HISTORY_FILE_NAME
+        ):
+            with closing(ModelHistory(path, 0)) as history:
+                history.erase_rows(erasure.parameter_indexes, spec.field_sizes)
+            file_system.sync_directory(directory)
         replace_batch_log(file_system, directory, data, map(encode_log_record, records))
         return erasure
+
+
+def _report_lost_rows(erasure: Erasure, on_warning: Callable[[str], object]) -> None:
+    if count := erasure.lost_transaction_count:
+        on_warning(f"up to {count} stored transactions were lost to damage; resend them")
+    if count := erasure.lost_history_row_count:
+        on_warning(f"up to {count} rows of the card history were lost to damage")
+    if count := erasure.lost_waiting_counts.total():
+        on_warning(f"{count} waiting rows were lost to damage, and are not shared")
 
 
 def _hash_ids(kind: str, ids: Sequence[str]) -> list[int]:

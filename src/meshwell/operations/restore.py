@@ -41,6 +41,7 @@ from meshwell.operations.data_checks import (
     FILE_SYSTEM,
     check_owner,
     check_read_errors,
+    check_user,
     read_newest_records,
     salvage_start_marker,
     verify_ledger,
@@ -62,6 +63,7 @@ from meshwell.storage.ledger_merge import (
     unwrap_record,
     write_entries,
 )
+from meshwell.storage.record_file import PIN_FILE_NAME
 from meshwell.storage.records import encode_record
 from meshwell.storage.salvage_file_system import SalvageFileSystem
 from meshwell.storage.staging import RESTORE_PREFIX, create_staging_directory
@@ -116,6 +118,11 @@ def restore_backup(
                 update_member_file(config_path, {"epsilon_cap": epsilon_cap})
             warnings += reinstate_restrictions(config_path)
             replaced_directory = _preserve_files(data_directory)
+            if is_present(staging_directory / PIN_FILE_NAME):
+                warnings.append("the backup's pinned model scores until `meshwell model unpin`")
+            elif is_present(data_directory / PIN_FILE_NAME):
+                FILE_SYSTEM.remove_file(data_directory / PIN_FILE_NAME)
+                warnings.append("the pin is removed, because the backup has none")
             _install_files(staging_directory, data_directory)
         if markers is None:
             warnings.append(f"{marker_path} was damaged, so the ledgers alone gave the spend")
@@ -180,12 +187,7 @@ def _check_target(
     backup_directory: Path,
 ) -> None:
     check_manifest(manifest, config)
-    owned_path = config.data_directory if is_present(config.data_directory) else config_path
-    if os.geteuid() == 0 and (owner_id := owned_path.stat().st_uid) != 0:
-        raise BackupError(
-            f"{owned_path} belongs to user {owner_id}, who could not read logs written by root; "
-            "run the restore as that user"
-        )
+    check_user(config_path, config.data_directory)
     check_unlocked(FILE_SYSTEM, config.data_directory)
     log_directory = backup_directory / LOG_DIRECTORY_NAME
     check_owner(config, log_directory)

@@ -8,7 +8,7 @@ head. Opening converts it, and replaces any checkpoint file beside it.
 """
 
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -137,13 +137,23 @@ class BatchLog:
         self._has_failed_checkpoint = False  # which may have replaced the previous one
         self.has_discarded_torn_write = False
 
-    def recover_records(self) -> tuple[bytes | None, Iterator[bytes]]:
-        """Return the newest checkpoint and the records after it. Call once, before any write."""
+    def recover_records(
+        self, free_space: Callable[[bytes | None], object] = lambda checkpoint: None
+    ) -> tuple[bytes | None, Iterator[bytes]]:
+        """Return the newest checkpoint and the records after it. Call once, before any write.
+
+        A conversion copies the checkpoint, so `free_space` first removes what that does not need.
+        """
         file_system, directory, log = self._file_system, self._directory, self._log
         if not _is_paged(file_system, directory):
             with closing(LogFile(file_system, directory, BATCH_LOG_FORMAT)) as single_file:
                 head, *groups = single_file.open()
             self.has_discarded_torn_write = single_file.has_discarded_torn_write
+            if head:
+                with convert_os_errors("sync", directory):  # The single file's rename is durable.
+                    file_system.sync_directory(directory)
+                free_space(_get_checkpoint(head))
+                _write_head(file_system, directory, 0)  # which frees the obsolete checkpoint
             _write_head(file_system, directory, 0, head)
             log.create(groups)
         log.base_position, head = _read_head(file_system, directory)

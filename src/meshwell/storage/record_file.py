@@ -3,7 +3,7 @@
 from contextlib import closing
 from pathlib import Path
 
-from meshwell.storage.errors import convert_os_errors
+from meshwell.storage.errors import CorruptionError, convert_os_errors
 from meshwell.storage.file_system import FileSystem
 from meshwell.storage.log_file import LogFile, LogFormat
 
@@ -25,6 +25,16 @@ def read_record_file(file_system: FileSystem, path: Path) -> bytes | None:
     with _create_log(file_system, path).open_reader() as reader:
         (_, record), *_ = reader.read_frames()  # to the end, which detects a truncation
     return record
+
+
+def read_pin(file_system: FileSystem, directory: Path) -> bytes | None:
+    """Return None without a pin. The file is replaced atomically, so an empty one is damaged."""
+    with convert_os_errors("read", path := directory / PIN_FILE_NAME):
+        had_file = file_system.has_file(path)  # A running learner may add or remove it meanwhile.
+        pin = read_record_file(file_system, path)
+        if pin is None and had_file and file_system.has_file(path):
+            raise CorruptionError(path, "the file is empty")
+    return pin
 
 
 def salvage_record_file(file_system: FileSystem, path: Path) -> bytes | None:

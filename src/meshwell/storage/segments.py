@@ -203,7 +203,7 @@ class SegmentDirectory:
         with convert_os_errors("clean", self._directory):
             paths = set(self._file_system.list_files(self._directory))
             for path in sorted(missing := expected_paths - paths):
-                self._report_damage(path)
+                self.report_damage(path)
             for path in sorted(paths - expected_paths - set(map(_get_tombstone_path, missing))):
                 if path.match(SEGMENT_PATTERN):
                     self._file_system.remove_file(path)
@@ -242,12 +242,12 @@ class SegmentDirectory:
         else:
             results = _read_range(file, shape, indexes)
         if None in results:
-            self._report_damage(self.get_path(shape.segment_id))
+            self.report_damage(self.get_path(shape.segment_id))
         if error := find_read_error(results):
             self.on_read_error(self.create_read_error(shape, error))
         return results
 
-    def _report_damage(self, path: Path) -> None:
+    def report_damage(self, path: Path) -> None:
         if path in self.damaged_paths or path in self._removed_paths:
             return
         if self.has_tombstone(path):

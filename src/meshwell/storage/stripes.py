@@ -81,7 +81,7 @@ def locate_block(parts: Sequence[SegmentShape], index: int) -> tuple[SegmentShap
 def scan_stripes(
     directory: SegmentDirectory, parts: Sequence[SegmentShape], start: int, end: int
 ) -> Iterator[list[Block]]:
-    """Yield the blocks from `start` up to `end`. A stripe that is damaged in two files is None.
+    """Yield the blocks from `start` up to `end`. A block that cannot be repaired is None.
 
     Raises StorageError if a failed read is what keeps a stripe from being repaired.
     """
@@ -98,7 +98,7 @@ def scan_stripes(
 def scan_part(
     directory: SegmentDirectory, part: SegmentShape, shapes: Iterable[SegmentShape]
 ) -> Iterator[list[Block]]:
-    """Yield the blocks of one file. The segment's other files in `shapes` replace a failed read."""
+    """Yield the blocks of one file. The segment's other files in `shapes` repair a block."""
     parts = sorted(
         item for item in shapes if not (item.segment_id - part.segment_id) % 2**PART_SHIFT
     )
@@ -107,7 +107,7 @@ def scan_part(
         results = directory.read_blocks(part, range(part.block_count)[start : start + step])
         yield [
             next(_read_stripes(directory, parts, range(index, index + 1)))[parts.index(part)]
-            if isinstance(result, OSError)
+            if not isinstance(result, bytes)
             else result
             for index, result in enumerate(results, start)
         ]
@@ -135,6 +135,6 @@ def _repair_stripe(stripe: Sequence[ReadResult]) -> Sequence[Block]:
     if len(intact) == len(stripe):
         return intact
     if not intact or len(intact) < len(stripe) - 1:
-        return [None] * len(stripe)
+        return [block if isinstance(block, bytes) else None for block in stripe]
     repaired = np.bitwise_xor.reduce([np.frombuffer(block, np.uint8) for block in intact]).tobytes()
     return [block if isinstance(block, bytes) else repaired for block in stripe]

@@ -6,6 +6,7 @@ from pathlib import Path
 import click
 
 from meshwell.cli.options import config_option
+from meshwell.errors import MeshwellError
 from meshwell.operations.forget import forget_rows
 
 
@@ -22,16 +23,29 @@ def command(card_ids: tuple[str, ...], transaction_ids: tuple[str, ...], config_
     them out of the shell's history. If the command is interrupted, run it again.
     """
     cards, transactions = (
-        [x for item in ids for x in (filter(str.strip, sys.stdin) if item == "-" else [item])]
+        [x for item in ids for x in (_read_ids() if item == "-" else [item])]
         for ids in (card_ids, transaction_ids)
     )
     if not (cards or transactions) or ("-" in card_ids and "-" in transaction_ids):
         raise click.UsageError("pass --card or --transaction, and at most one of them as -.")
-    erasure, replaced_directories = forget_rows(config_path, transactions, cards)
+    erasure = forget_rows(
+        config_path, transactions, cards, lambda text: click.echo(f"Warning: {text}.", err=True)
+    )
     click.echo(
         f"Erased {erasure.found_transaction_count} transactions. "
         + f"Found {erasure.found_card_count} of {len(set(cards))} cards. " * bool(cards)
         + "Backups, hashes of the ids, fitted models and released sums remain."
     )
-    for directory in replaced_directories:
-        click.echo(f"Warning: {directory} may still have these rows; delete it.", err=True)
+    if cards and erasure.lost_history_row_count:
+        raise MeshwellError(
+            "the card history was damaged, so rows of these cards may remain, and --card can no "
+            "longer find them; pass the ids of their transactions with --transaction"
+        )
+
+
+def _read_ids() -> list[str]:
+    """An id in another encoding would match no row, and the command would report success."""
+    text = sys.stdin.buffer.read().decode("utf-8-sig", "replace")
+    if "\0" in text or "\ufffd" in text:
+        raise MeshwellError("standard input is not UTF-8; save the list of ids in that encoding")
+    return list(filter(str.strip, text.splitlines()))
