@@ -129,7 +129,8 @@ def test_damaged_id_file_trains_no_row_twice_and_fences_none(
     send_batches(network, range(2, 4), offset_s=0)
     network.run_rounds(30)
     status = network.learners[0].get_status()
-    assert (status.damaged_file_count, status.lost_id_share) == (1, 0)
+    assert status.damaged_file_count == (recovery != "copy")  # The copy is repaired.
+    assert status.lost_id_share == 0
     assert status.transaction_count == len(network.shared_rows) == 2_000
     write_checkpoint(network)
     assert network.restart_learner(0).get_status().damaged_file_count == 0
