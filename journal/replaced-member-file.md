@@ -22,7 +22,8 @@ A command that replaces only the key was the alternative. It would not help a me
 `card_key` is not copied: beside the hashes, it would undo them. `init` and the manual tell the operator to copy it.
 
 The summary keeps its size, so that release 0.6.0 can hold it: the bitmap takes 16 of the HMAC's 32 bytes. A reload sends one in the next round, and the status
-shows a new local column from that round on.
+shows a new local column from that round on. After a known loss, every summary counts. The first attempt required a later agreed time than the backup's,
+but that time advances only at renewals: the tester's script, which decides seconds after its backup, failed in one of two runs.
 
 **Cost.** Neighbors see which columns a member keeps local. A summary from before the upgrade is ignored. Two small files per change of these settings. Deleting a `"local"` line no longer shares the column.
 

@@ -22,12 +22,14 @@ def declare_column(network, name, decision):
     return outputs[-1].summary
 
 
-@pytest.mark.parametrize("kind", ["image", "restore", "wipe"])
+@pytest.mark.parametrize(
+    ("kind", "round_count"), [("image", 150), ("restore", 150), ("restore", 0), ("wipe", 0)]
+)
 @pytest.mark.parametrize("name", ["distance_km", "is_fraud"])
-def test_column_stays_local_after_the_loss_of_the_whole_machine(network, kind, name):
+def test_column_stays_local_after_the_loss_of_the_whole_machine(network, kind, round_count, name):
     network.send_rows(network.create_rows(range(1, 201), 60))
     image = network.copy_disk(0)
-    network.run_rounds(150)
+    network.run_rounds(round_count)
     summary = declare_column(network, name, "local")
     learner = lose_disk(network, kind, image)
     learner.receive_summary(summary)

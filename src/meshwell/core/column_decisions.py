@@ -33,11 +33,10 @@ class ColumnDecisions:
         self.bitmap = sum({self._bits.get(name, 0) for name in declared_names | self.lost_names})
 
     def receive_summary(self, summary: LedgerSummary) -> bool:
-        """Return whether `summary` has local columns that the stored state cannot know of."""
+        """Return whether `summary` has local columns that a lost disk may have taken with it."""
         stored, bitmap = self._stored, summary.local_column_bitmap & ~self._received_bitmap
-        is_later = stored.is_state_lost and summary.agreed_time_s > stored.agreed_time_s
         is_own = summary.process_start_s == stored.process_start_s
-        if is_own or not bitmap or not (is_later or summary.is_ahead(stored)):
+        if is_own or not bitmap or not (stored.is_state_lost or summary.is_ahead(stored)):
             return False
         self._received_bitmap |= bitmap
         self.lost_names |= {name for name, bit in self._bits.items() if bit & bitmap}
