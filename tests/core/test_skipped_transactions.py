@@ -1,17 +1,23 @@
 """A report is shared if and only if its transaction is."""
 
+import dataclasses
 import random
-from dataclasses import replace
+import shutil
+from itertools import count
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from meshwell.config import ShareDelays
+from meshwell.core.erasure import Eraser
 from meshwell.privacy import skipped_ranges
 from meshwell.privacy.skipped_ranges import SkippedRanges
 from tests.core.network import Network
 from tests.core.test_changed_kinds import send_row
 from tests.core.test_later_instants import IDS
+from tests.core.test_ledger_summaries import restore_disk
+from tests.core.test_open_sharing_bugs import mark_open_bug
 from tests.core.test_outages import stop_learner
 from tests.core.test_report_join import DAY_S, REPORT, RETRACTION, TRANSACTION
 from tests.core.test_resent_transactions import skip_days, upgrade_learner
@@ -121,7 +127,7 @@ def test_transaction_from_before_the_store_needs_its_claim(network, is_local_onl
 
 def test_retraction_withdraws_a_report_whose_transaction_has_expired(network):
     settings = network.create_settings(0, dispute_horizon_days=1)
-    settings = replace(settings, share_delay_s=ShareDelays(3, 3, 5 * DAY_S))
+    settings = dataclasses.replace(settings, share_delay_s=ShareDelays(3, 3, 5 * DAY_S))
     network.create_settings = lambda slot: settings
     network.restart_learner(0)
     network.run_rounds(60)
@@ -145,3 +151,41 @@ def test_ranges_beyond_their_limit_only_skip_more(monkeypatch):
     ranges.remove_expired(27.5)
     assert ranges.find_skipped(instants_s, instants_s).tolist()[-4:] == expected[-4:]
     assert len(ranges.ranges) == 2
+
+
+@mark_open_bug("the second disk cannot tell its downtime from a crash")
+def test_two_disks_with_different_spreads_share_a_waiting_report_once(tmp_path):
+    network = Network(tmp_path, 2)
+    network.run_rounds(100)
+    old_image = network.copy_disk(0)
+    network.restart_learner(0, delay_s=60)
+    network.run_rounds(350)
+    network.send_rows(rows := network.create_rows(IDS, 30, REPORT))
+    new_image = shutil.copytree(network.directory / "0", network.directory / "new")
+    network.replace_disk(0, old_image)
+    network.send_rows(rows)
+    network.run_rounds(180)
+    network.replace_disk(0, new_image)
+    network.run_rounds(200)
+    assert list_ids(network, REPORT) == IDS
+
+
+@mark_open_bug("a lost process may have shared a report of that id with an earlier time")
+def test_new_report_of_a_transaction_from_before_a_proved_loss_is_shared(network):
+    send_row(network, TRANSACTION, time_s := network.now.wall_s)
+    network.run_rounds(150)
+    image = network.copy_disk(0)
+    network.run_rounds(150)
+    restore_disk(network, image, delay_s=DELAY_S)
+    network.run_rounds(100)
+    assert send_row(network, REPORT, time_s) == (1, 0, 0, 0)
+
+
+def test_erased_id_leaves_no_pending_report(network):
+    for label in TRANSACTION, REPORT:
+        network.send_rows(network.create_rows([1, 2], 0, label))
+    state = network.learners[0]._gate.scheduler.create_checkpoint()[0]
+    eraser = Eraser(None, len(network.alliance.features.field_sizes), count())
+    eraser._ids = np.array([1], np.uint64)
+    (run,) = eraser._erase_schedule(replace(state, buffers={})).pending_reports.early_reports
+    assert np.frombuffer(run.id_hashes, np.uint64).tolist() == [2]

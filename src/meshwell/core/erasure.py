@@ -191,6 +191,7 @@ class Eraser:
             deferred_counts=deferred_counts,
             withdrawals=remove_ids(state.withdrawals, retractions.WITHDRAWAL_DTYPE, self._ids),
             statements=remove_ids(state.statements, retractions.STATEMENT_DTYPE, self._ids),
+            pending_reports=state.pending_reports.remove_ids(self._ids),
             unconfirmed_reports=_remove_keys(state.unconfirmed_reports, self._ids),
         )
 
