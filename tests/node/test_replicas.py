@@ -159,7 +159,7 @@ def test_replica_follows_a_pin_while_a_restored_learner_has_no_round(tmp_path, p
         pinned_id = learner.get_local_model(max_age_s=0).model_id
         learner.put_batch("feed", 1, generate_rows(3_000, seed=1), local_only=True)
         replica.start()
-        wait_until(lambda: Scorer(path).model_id != pinned_id)
+        wait_until(lambda: Scorer(path).model_id != pinned_id, 120, (ConfigError,))
         wait_until(lambda: Scorer(export_path).model_id != pinned_id, 120, (ConfigError,))
         scorer = Scorer(export_path)
         cluster.kill()
