@@ -77,6 +77,14 @@ def test_invalid_row_is_named(tmp_path, row, message):
         read_member_table(tmp_path / "table.csv")
 
 
+def test_one_cap_is_not_restored_for_members_with_different_caps(run_host, tmp_path):
+    create_members(run_host, tmp_path, TABLE)
+    arguments = "restore", "backups/{id}", "--epsilon", 4
+    assert "alder has 4, birch has 2" in run_host("each", *arguments, expected_status=1).stderr
+    result = run_host("each", "--member", "alder", *arguments, expected_status=1)
+    assert "manifest.json" in result.stdout
+
+
 def test_members_start_restart_and_report_their_state(run_host, tmp_path):
     def get_statuses(expected_status=0):
         return json.loads(run_host("status", "--json", expected_status=expected_status).stdout)

@@ -156,6 +156,7 @@ def test_learner_names_standard_codes_and_no_other_text():
     text = " ".join(tracker.describe_collisions())
     assert "'match' and 'mismatch'" in text and "device_type" in text and "card_product" in text
     assert "Person" not in text and "10000" not in text
+    assert text.count("`meshwell data check` can name") == 2  # once per column
 
 
 def test_check_names_values_that_collide_in_different_chunks(tmp_path):

@@ -14,10 +14,11 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
-from meshwell.client import Client
+from meshwell.client import ApiError, Client
 from meshwell.core import PauseReason
 from meshwell.core.quality import QualityCounts, QualityState
 from meshwell.node.quality_report import create_quality_report
+from meshwell.node.refused_batches import RefusedBatches
 from meshwell.node.status_page import STATUS_PAGE, STATUS_PAGE_HEADERS
 from meshwell.operations import Severity, run_checks
 from meshwell.privacy.row_counts import RECENT_PERIOD_S, RecentRows
@@ -156,9 +157,40 @@ def test_page_and_doctor_follow_a_feed_over_tls(browser, tmp_path):
             wait_until(lambda: "down" not in get_text(browser, "status"))
 
 
+def test_feed_whose_batches_are_refused_is_not_green(browser, tmp_path):
+    def list_messages():
+        return [x.message for x in run_checks(member.config) if x.subject == "ingest"]
+
+    with run_cluster(tmp_path, 1, has_late_reports=True) as cluster:
+        member, columns = cluster.members[0], generate_columns(10)
+        del columns["is_fraud"]
+        identified = columns | {"transaction_id": [*range(10)], "event_time": [time.time()] * 10}
+        browser.get(member.api_url)
+        enter_token(browser, member.tokens.monitor)
+        with member.create_client() as client:
+            for _ in range(3):
+                with pytest.raises(ApiError, match="transaction_id"):
+                    client.put_batch("core", 0, columns, kind="transactions")
+            client.put_batch("other", 0, identified, kind="transactions")
+            expected_text = "last 3 batches of kind transactions from the producer core"
+            wait_until(lambda: expected_text in get_text(browser, "warnings"))
+            assert get_state_class(browser) == "bad" and expected_text in list_messages()[0]
+            client.put_batch("core", 0, identified, kind="transactions")
+            wait_until(lambda: "producer core" not in get_text(browser, "warnings"))
+            assert list_messages() == []
+
+
+def test_refusal_is_reported_for_a_share_delay_and_for_the_last_producers():
+    refusals, delays_s = RefusedBatches(), {"transactions": 5 * 86_400}
+    for number in range(100):
+        refusals.add_refusal(f"producer-{number}", "transactions", 0)
+    counts = [len([*refusals.list_warnings(delays_s, days * 86_400)]) for days in (0, 4, 6)]
+    assert counts == [8, 8, 0]
+
+
 class StatusHandler(BaseHTTPRequestHandler):
     def do_GET(self):
-        self.send_response(200)
+        self.send_response(self.server.quality_status if "quality" in self.path else 200)
         for name, value in {**STATUS_PAGE_HEADERS, "Content-Type": "text/html"}.items():
             self.send_header(name, value)
         self.end_headers()
@@ -171,7 +203,8 @@ class StatusHandler(BaseHTTPRequestHandler):
 def show_status(browser):
     """Return a function that opens the page on a healthy status with the given changes."""
 
-    def open_page(**changes):
+    def open_page(quality_status=200, **changes):
+        server.quality_status = quality_status
         server.status_body = msgspec.json.encode(create_status_document(**changes))
         browser.get(f"http://127.0.0.1:{server.server_port}/")
         enter_token(browser, "token")
@@ -242,6 +275,10 @@ def test_healthy_status_is_green_and_has_no_placeholder(browser, show_status):
             "is now enough; sharing resumes in 90 s",
         ),
         (create_recent_rows(no_id=9, late=1), "send transaction_id"),
+        (create_recent_rows(no_id=9), "This clears when 100 valid rows"),
+        ({"quality_status": 500}, "The quality report is unavailable (HTTP 500)"),
+        ({"pause_reason": PauseReason.LEDGER_BEHIND}, "a pause of the process"),
+        ({"pause_reason": PauseReason.CLOCK_BEHIND_LEDGER}, "a pause of the process"),
         (create_recent_rows(scheduled=9, shared=4, skipped=5), "was paused"),
         (
             create_recent_rows("transactions", scheduled=9) | {"report_silence_s": 518_400},
@@ -273,6 +310,7 @@ def test_problem_is_named_and_is_not_green(browser, show_status, changes, expect
         (1.0, 1.5, 100, "No measurable gain over the base rate"),
         (0.6, 0.8, 29, "Too early"),
         (None, None, 0, "Too early"),
+        (0.6, None, 195, "the losses are not measured yet"),
     ],
 )
 def test_verdict_compares_with_training_alone_and_the_base_rate(
@@ -289,6 +327,19 @@ def test_verdict_compares_with_training_alone_and_the_base_rate(
 def list_axis_labels(browser, chart_id, axis):
     script = "return [...document.querySelectorAll(arguments[0])].map((x) => x.innerText)"
     return browser.execute_script(script, f"#{chart_id} .{axis}-axis span")
+
+
+def test_selection_survives_a_refresh(browser, show_status):
+    def count_requests():
+        return browser.execute_script("return performance.getEntriesByType('resource').length")
+
+    show_status(settings_error="epsilon_cap = -1")
+    for selector in "#warnings li", "#spend":
+        script = "getSelection().selectAllChildren(document.querySelector(arguments[0]))"
+        browser.execute_script(script, selector)
+        expected_count = count_requests() + 2
+        wait_until(lambda count=expected_count: count_requests() >= count)
+        assert "epsilon" in browser.execute_script("return getSelection().toString()")
 
 
 def test_charts_have_axes(browser, show_status):
@@ -317,6 +368,7 @@ def test_new_tab_shows_the_scoring_model_and_its_trend(browser, tmp_path):
         browser.get(member.api_url)
         enter_token(browser, member.tokens.monitor)
         wait_until(lambda: get_text(browser, "trend").startswith("Worse"))
+        assert get_text(browser, "trend").endswith("also before the pin.")
         assert get_text(browser, "scoring-model") == f"The pinned model {untrained_id} scores."
         dates = [time.strftime("%F", time.gmtime(now_s - 86_400 * days)) for days in (4, 1)]
         for chart_id in "detection-chart", "level-chart":

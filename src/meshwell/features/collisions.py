@@ -53,12 +53,14 @@ class CollisionTracker:
             if pairs:
                 spellings = _list_public_spellings() | self._rules[name].list_spellings()
                 spellings |= self._spellings[name]
-                examples = "; ".join(
-                    " and ".join(_format_code(code, spellings) for code in pair)
-                    for pair in pairs[:MAX_SHOWN_PAIR_COUNT]
-                )
-                if (other_count := len(pairs) - MAX_SHOWN_PAIR_COUNT) > 0:
-                    examples += f"; {other_count} more pairs"
+                names = ([_format_code(code, spellings) for code in pair] for pair in pairs)
+                named = [" and ".join(filter(None, pair)) for pair in names if all(pair)]
+                parts = named[:MAX_SHOWN_PAIR_COUNT]
+                if count := len(pairs) - len(parts):
+                    noun = f"{'more ' * bool(parts)}pair{'s' * (count > 1)}"
+                    hint = ", which `meshwell data check` can name" * (len(named) < len(pairs))
+                    parts.append(f"{count} {noun}{hint}")
+                examples = "; ".join(parts)
                 yield (
                     f"in column {name!r}, different values share a parameter, and so a score: "
                     f"{examples}. The feature specification needs `codes` for them, or the members "
@@ -73,9 +75,9 @@ def _list_public_spellings() -> dict[int, CanonicalValue]:
     return {compute_text_code(value): value for value in values if isinstance(value, str)}
 
 
-def _format_code(code: int, spellings: dict[int, CanonicalValue]) -> str:
+def _format_code(code: int, spellings: dict[int, CanonicalValue]) -> str | None:
     if code == MISSING_CODE:
         return "a missing value"
     if code in spellings or code <= MAX_SHOWN_INTEGER:
         return format_value(spellings.get(code, code))
-    return "a value that `meshwell data check` can name"
+    return None

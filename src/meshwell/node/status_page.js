@@ -48,6 +48,7 @@ const TRENDS = {
 const samples = [];
 const lossSamples = []; // those with new rows
 let quality = null;
+let qualityError = "";
 let qualityTimeMs = -Infinity;
 
 const getElement = (id) => document.getElementById(id);
@@ -80,9 +81,18 @@ function formatDuration(durationS) {
   return `${formatNumber(durationS / unitS)} ${unit}`;
 }
 
-function setText(id, text) {
-  getElement(id).textContent = text;
+/** Keep the nodes that are unchanged, so that a selection in them survives the refresh. */
+function setChildren(id, ...children) {
+  const element = getElement(id);
+  const previous = [...element.childNodes];
+  children.forEach((child, index) => {
+    if (!previous[index]) element.append(child);
+    else if (!previous[index].isEqualNode(child)) previous[index].replaceWith(child);
+  });
+  previous.slice(children.length).forEach((child) => child.remove());
 }
+
+const setText = (id, text) => setChildren(id, document.createTextNode(text));
 
 function createElement(tag, ...children) {
   const element = document.createElement(tag);
@@ -146,7 +156,7 @@ function drawChart(id, samples, lines, formatValue) {
     const isSingle = points[0] === points[1];
     svg.append(createShape("polyline", { class: `${className} ${isSingle ? "single" : ""}`, points: points.join(" ") }));
   }
-  getElement(id).replaceChildren(...(samples.length ? [
+  setChildren(id, ...(samples.length ? [
     createLabels("figcaption", "", lines.map(([className, name]) => [name, className])),
     createLabels("div", "y-axis", [maximum, (minimum + maximum) / 2, minimum].map((value) => [formatValue(value)])),
     svg,
@@ -155,16 +165,19 @@ function drawChart(id, samples, lines, formatValue) {
 }
 
 function showQuality(status) {
+  getElement("quality").classList.toggle("stale", Boolean(qualityError));
+  if (!quality) return setText("trend", qualityError);
   const { recent, previous, period_s: periodS, maturity_s: maturityS } = quality;
   const hasTrees = status.local_features?.tree_count > 0;
   const [text, className] = TRENDS[quality.trend];
   const formatCell = (window, key, format) => ((window?.[key] ?? null) === null ? "–" : format(window[key]));
   const windows = [recent, previous];
-  setText("trend", recent ? text : "No evaluated row has a matured label yet.");
+  const scope = status.pinned_model_id ? " Each row counts with the model that scored at its arrival, also before the pin." : "";
+  setText("trend", recent ? text + scope : "No evaluated row has a matured label yet.");
   getElement("trend").className = `value ${className}`;
   setText("scoring-model", status.pinned_model_id ? `The pinned model ${status.pinned_model_id} scores.`
     : `The local model scores${hasTrees ? ", with card history" : ""}.`);
-  getElement("quality-table").replaceChildren(
+  setChildren("quality-table",
     createRow(["Transactions from", ...windows.map((window) => formatCell(window, "start_s", (timeS) => formatTime(timeS, periodS)))]),
     createRow(["Until the start of", ...windows.map((window) => formatCell(window, "end_s", (timeS) => formatTime(timeS, periodS)))]),
     ...QUALITY_ROWS.map(([key, name, format]) => createRow([name, ...windows.map((window) => formatCell(window, key, format))])));
@@ -190,9 +203,10 @@ function getVerdict(status) {
   const fraudCount = status.loss_fraud_count;
   const againstAlone = compareLosses(status, "local", "alone");
   const againstBaseRate = compareLosses(status, "local", "base_rate");
-  if (againstAlone === null || !(fraudCount >= MIN_VERDICT_FRAUD_COUNT)) {
-    return [`Too early to tell: a verdict needs ${MIN_VERDICT_FRAUD_COUNT} frauds.`, ""];
+  if (!(fraudCount >= MIN_VERDICT_FRAUD_COUNT)) {
+    return [`Too early to tell: a verdict needs ${MIN_VERDICT_FRAUD_COUNT} frauds among the measured rows.`, ""];
   }
+  if (againstAlone === null) return ["Too early to tell: the losses are not measured yet.", ""];
   const margin = Math.max(0.01, 0.35 / Math.sqrt(fraudCount));
   const difference = formatPercent(againstAlone);
   if (againstBaseRate > margin) {
@@ -212,7 +226,7 @@ function showLosses(status) {
   const end = ageS > MAX_CURRENT_LOSS_AGE_S ? `${formatDuration(ageS)} ago` : null;
   setText("verdict", end ? `As of the last rows, ${end}: ${text}` : text);
   getElement("verdict").className = `value ${end && className === "good" ? "" : className}`;
-  getElement("losses").replaceChildren(...Object.entries(MODEL_NAMES).map(([model, name]) => {
+  setChildren("losses", ...Object.entries(MODEL_NAMES).map(([model, name]) => {
     lines.push([model, name, (sample) => compareLosses(sample.status, model, "base_rate")]);
     const change = formatChange(compareLosses(status, model, "base_rate"));
     const row = createRow([name, status[`${model}_loss`]?.toPrecision(3) ?? "–", change]);
@@ -227,7 +241,7 @@ function showLosses(status) {
 /** One table per kind, so that a narrow screen stacks them. */
 function showRows(status) {
   setText("shared", `${formatInteger(status.shared_row_count)} shared, ${formatInteger(status.waiting_row_count)} waiting`);
-  getElement("rows").replaceChildren(...Object.entries(status.recent_rows).map(([kind, { counts, age_s: ageS }]) => {
+  setChildren("rows", ...Object.entries(status.recent_rows).map(([kind, { counts, age_s: ageS }]) => {
     const rows = Object.entries(OUTCOME_NAMES).filter(([outcome]) => counts[outcome])
       .map(([outcome, name]) => createRow([name, formatInteger(counts[outcome])]));
     const age = rows.length === 0 ? "No recent rows" : ageS < 10 ? "Recent rows" : `Recent rows, until ${formatDuration(ageS)} ago`;
@@ -250,6 +264,7 @@ function listWarnings(status) {
     verdictClassName === "bad" && verdict,
     STATE_WARNINGS[status.state]?.concat(status.state === "isolated" ? describeDownNeighbors(status) : ""),
     ...status.warnings.map(({ message }) => `${message[0].toUpperCase()}${message.slice(1)}.`),
+    qualityError,
     status.settings_error && `The settings were not applied: ${status.settings_error}`,
     status.is_ledger_failing && "Ledger writes are failing, which stops releases. Check the disk.",
     status.is_batch_log_failing && "Batch log writes are failing, which stops ingest. Check the disk.",
@@ -278,7 +293,7 @@ function showStatus(status) {
   setText("member-id", status.member_id);
   if (warnings.length) showState(`${state}, ${warnings.length} warning${warnings.length > 1 ? "s" : ""}`, "bad");
   else showState(state, state === "active" ? "good" : "");
-  getElement("warnings").replaceChildren(...warnings.map((text) => createElement("li", text)));
+  setChildren("warnings", ...warnings.map((text) => createElement("li", text)));
   showQuality(status);
   showLosses(status);
   showSpend(status);
@@ -291,7 +306,7 @@ function showStatus(status) {
   setText("ingest-rate", `${formatNumber(ingestRate)} transactions/s`);
   setText("transactions", `${formatInteger(status.transaction_count)} acknowledged in total`);
   drawChart("ingest-chart", samples, [["local", "Transactions/s", (sample) => sample.ingestRate]], formatNumber);
-  getElement("neighbors").replaceChildren(...status.neighbors.map((neighbor) =>
+  setChildren("neighbors", ...status.neighbors.map((neighbor) =>
     createRow([neighbor.id, neighbor.is_muted ? "muted" : neighbor.is_limited ? "limited" : neighbor.is_mixed ? "mixed" : "no release"])),
     ...status.down_neighbor_ids.map((id) => Object.assign(createRow([id, "down, or sharing nothing"]), { className: "bad" })));
   setText("traffic", sentRate === null ? "" :
@@ -322,8 +337,12 @@ async function pollStatus(token) {
     }
     const [status, alertRate] = [await readJson(response), Number(getElement("alert-rate").value)];
     if (performance.now() - qualityTimeMs > QUALITY_INTERVAL_MS || quality.alert_rate !== alertRate) {
-      quality = await readJson(await sendRequest(`v1/quality?alert_rate=${alertRate}`));
-      qualityTimeMs = performance.now();
+      try {
+        quality = await readJson(await sendRequest(`v1/quality?alert_rate=${alertRate}`));
+        [qualityTimeMs, qualityError] = [performance.now(), ""];
+      } catch (error) {
+        qualityError = `The quality report is unavailable (${error.message}). Retrying.`;
+      }
     }
     showStatus(status);
     showError("");

@@ -13,7 +13,7 @@ from meshwell.local_features import LocalFeatureStatus
 from meshwell.privacy import RecentRows, RowOutcome, compute_mu_limit
 from meshwell.privacy.id_retention import LONG_RETENTION_S
 from meshwell.privacy.ledger_record import MAX_FUTURE_S
-from meshwell.privacy.row_counts import MAX_CLOCK_LEAD_S, RECENT_PERIOD_S
+from meshwell.privacy.row_counts import MAX_CLOCK_LEAD_S, MIN_RECENT_ROW_COUNT, RECENT_PERIOD_S
 
 MAX_REPORT_SILENCE_S = FEED_SHARE_DELAYS_S["nightly"]  # Reports follow office hours.
 MAX_DUPLICATE_SHARE = 0.9  # A daily export of the last week has 86%.
@@ -31,7 +31,10 @@ PAUSE_CAUSES = {
     PauseReason.COLUMNS_UNDECIDED: (
         "[columns] in the member file lacks a decision, or does not share the label; rows wait"
     ),
-    PauseReason.LEDGER_BEHIND: "ledger writes are too slow; use a faster disk",
+    PauseReason.LEDGER_BEHIND: (
+        "the ledger has not reserved the present time, as after a pause of the process; if that "
+        "lasts, ledger writes are too slow: use a faster disk"
+    ),
     PauseReason.CLOCK_DISAGREES: (
         "the learner started or resumed with a clock that differed from its neighbors', and waits "
         "out the difference; if a clock is still ahead, correct it to end the wait"
@@ -41,8 +44,8 @@ PAUSE_CAUSES = {
         "return, upgrade or leave the alliance file, and at most 256 cycles for silent hosts"
     ),
     PauseReason.CLOCK_BEHIND_LEDGER: (
-        "the ledger has reserved the present time, as after a restart or a raised share_delay_s; "
-        "check the clock, or wait"
+        "the ledger has reserved the present time, as after a restart, a pause of the process or a "
+        "raised share_delay_s; wait, and check the clock if that lasts"
     ),
 }
 UNSHARED_CAUSES = {
@@ -190,7 +193,10 @@ def _check_rows(kind: str, rows: RecentRows, status: LearnerStatus) -> Iterator[
             f"For {get_count(outcome):,}, {_describe_cause(outcome, kind, status)}"
             for outcome in sorted(filter(get_count, UNSHARED_CAUSES), key=get_count, reverse=True)
         )
-        yield f"{format_share(unshared_count, new_count)} are not shared. {causes}"
+        yield (
+            f"{format_share(unshared_count, new_count)} are not shared. {causes}. This clears when "
+            f"{MIN_RECENT_ROW_COUNT} valid rows have arrived over {RECENT_PERIOD_S} s after those"
+        )
     if get_count("ahead") > MAX_MALFORMED_SHARE * new_count:
         yield (
             f"{format_share(get_count('ahead'), new_count)} have a time over "

@@ -6,7 +6,7 @@ import os
 import pwd
 import subprocess
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -133,6 +133,20 @@ def create_member_client(config_path: Path) -> Client | Exception:
             return Client.from_config(load_member_config(config_path), REQUEST_TIMEOUT_S)
     except (ConfigError, ClientError, OSError) as error:
         return error
+
+
+def check_equal_caps(config_paths: Mapping[str, Path]) -> None:
+    """One --epsilon of `restore` would raise the lower caps, or undercount the others' spend."""
+    caps = {}
+    for member_id, path in config_paths.items():
+        with _switch_to_owner(path):
+            caps[member_id] = load_member_config(path).epsilon_cap
+    if len(set(caps.values())) > 1:
+        listing = ", ".join(f"{member_id} has {cap:g}" for member_id, cap in caps.items())
+        raise MeshwellError(
+            f"nothing was restored, because the members' caps differ: {listing}; select those with "
+            "one cap by --member"
+        )
 
 
 @contextmanager

@@ -82,6 +82,8 @@ def run_for_each(
       meshwell host each backup backups/monday/{id}
     """
     paths, failed_ids = hosting.list_config_paths(root, member_ids), []
+    if arguments[0] == "restore":
+        hosting.check_equal_caps(paths)
 
     def run_command(member_id: str) -> subprocess.CompletedProcess[bytes]:
         # An empty MESHWELL_API_URL keeps all members' commands from reaching one learner.
