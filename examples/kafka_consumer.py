@@ -15,6 +15,8 @@ skipping one is not. Wherever the position is in doubt, this consumer therefore 
 - A recreated topic reuses offsets, and the Kafka client continues at its old one. So the cursor has
   an anchor too: the offset and hash of a recent message. If that is gone, the partition restarts.
   Its next message becomes the anchor only if the partition begins with that message.
+- The learner refuses a report without a transaction if it has its maximum of those. The partition's
+  later messages are still sent, but its offsets stay before that report, which is reread each day.
 """
 
 import argparse
@@ -55,6 +57,7 @@ BATCH_ROW_COUNT = 2_000
 POLL_TIMEOUT_S = 0.2  # A row waits this long for its batch, so keep it far below share_delay_s.
 REQUEST_TIMEOUT_S = 30
 CHECK_INTERVAL_S, CHECK_TIMEOUT_S = 5, 1  # of the anchors and the learner's log
+REREAD_INTERVAL_S = 86_400  # The learner's waiting reports expire once a day.
 REQUIRED_SETTINGS = {
     "enable.auto.offset.store": False,
     "enable.auto.commit": True,  # of the stored offsets
@@ -72,6 +75,10 @@ UNREADABLE_MESSAGE_CODES = (
 )
 
 PartitionKey = tuple[str, int]  # the topic and the partition's number
+
+
+class UnmatchedReportError(Exception):
+    """The learner has no room for a report that would wait for its transaction."""
 
 
 class InvalidMessageError(Exception):
@@ -123,6 +130,7 @@ class Feed:
         self._anchors: dict[PartitionKey, str] = {}
         self._last_messages: dict[PartitionKey, Message] = {}
         self._start_offsets: dict[PartitionKey, int] = {}  # of the assigned partitions
+        self._refusal_times_s: dict[PartitionKey, float] = {}  # of the first refused report
         # Two clusters can have topics of one name.
         cluster_id = probe.list_topics(timeout=REQUEST_TIMEOUT_S).cluster_id
         self._get_producer = functools.cache(
@@ -153,7 +161,8 @@ class Feed:
             try:
                 for (topic, partition), messages in batches.items():
                     self._send_messages(topic, partition, messages)
-                    self._store_offset(messages[-1])
+                    if (topic, partition) not in self._refusal_times_s:
+                        self._store_offset(messages[-1])
                     self._last_messages[topic, partition] = messages[-1]
             except SequenceError:  # The learner lost its disk, or another consumer had a partition.
                 logging.warning("the learner's log has changed; going back to its cursors")
@@ -173,6 +182,8 @@ class Feed:
         if not all(results.values()) or any(map(self._has_log_changed, self._start_offsets)):
             logging.warning("an anchor or the learner's log has changed; going back")
             self._assign_partitions(self._consumer, self._consumer.assignment())
+        elif any(time.monotonic() > x + REREAD_INTERVAL_S for x in self._refusal_times_s.values()):
+            self._assign_partitions(self._consumer, self._consumer.assignment())
         # A message that was read before its anchor was found again is from the same topic.
         for key in results.keys() & self._last_messages.keys():
             self._anchors[key] = create_anchor(self._last_messages[key])
@@ -185,7 +196,7 @@ class Feed:
 
     def _assign_partitions(self, consumer: Consumer, partitions: list[TopicPartition]) -> None:
         offsets = self._read_cursors([(item.topic, item.partition) for item in partitions])
-        self._start_offsets, starts = offsets, []
+        self._start_offsets, self._refusal_times_s, starts = offsets, {}, []
         for item in consumer.committed(partitions, REQUEST_TIMEOUT_S) if partitions else []:
             offset = min(item.offset, offsets[item.topic, item.partition])
             offset = offset if offset >= 0 else OFFSET_BEGINNING  # Negative: either has none.
@@ -223,16 +234,22 @@ class Feed:
                 raise
 
     def _send_messages(self, topic: str, partition: int, messages: list[Message]) -> None:
-        """A batch is refused whole, so bisect a refused one to find its invalid messages."""
+        """A batch is refused whole, so bisect a refused one to find the messages that cause it."""
         location = f"{topic}[{partition}] offset {messages[-1].offset()}"
         cursor = f"{messages[-1].offset() + 1} {self._anchors[topic, partition]}"
         producer = self._get_producer(topic, partition)
+        is_held = (topic, partition) in self._refusal_times_s
         try:
-            receipt = send_batch(producer, self._kinds[topic], messages, cursor)
-        except InvalidMessageError as error:
+            receipt = send_batch(
+                producer, self._kinds[topic], messages, None if is_held else cursor
+            )
+        except (InvalidMessageError, UnmatchedReportError) as error:
             if middle := len(messages) // 2:
                 self._send_messages(topic, partition, messages[:middle])
                 self._send_messages(topic, partition, messages[middle:])
+            elif isinstance(error, UnmatchedReportError):
+                self._refusal_times_s.setdefault((topic, partition), time.monotonic())
+                logging.warning("%s: will be reread: %s", location, error)
             elif self._skips_invalid:
                 logging.error("%s: skipped: %s", location, error)
             else:
@@ -243,7 +260,7 @@ class Feed:
 
 
 def send_batch(
-    producer: Producer, kind: RowKind, messages: list[Message], cursor: str
+    producer: Producer, kind: RowKind, messages: list[Message], cursor: str | None
 ) -> RowCounts:
     try:
         # A message without a value is a tombstone of a compacted topic.
@@ -260,6 +277,11 @@ def send_batch(
     except ApiError as error:
         if error.code in ("invalid_input", "too_large"):
             raise InvalidMessageError(error) from None
+        if error.code == "too_many_unmatched_reports":
+            sequence = producer.next_sequence
+            producer.resume()  # It permits another batch.
+            producer.next_sequence = sequence  # A changed log must still cause a SequenceError.
+            raise UnmatchedReportError(error) from None
         raise
 
 

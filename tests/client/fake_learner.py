@@ -13,6 +13,7 @@ class FakeLearner:
     def __init__(self, rng, failure_probability=0.0):
         self.rng, self.failure_probability = rng, failure_probability
         self.logs, self._backups = defaultdict(list), [defaultdict(list)]
+        self.unmatched_rows = []  # reports for which there is no room
 
     def create_backup(self):
         self._backups.append(copy.deepcopy(self.logs))
@@ -46,6 +47,8 @@ class FakeLearner:
         rows, sequence = json.loads(b"".join(request.stream)), int(path[1])
         if any("is_invalid" in row for row in rows):
             return 400, {"error": "invalid_input"}
+        if sequence == len(log) and any(row in self.unmatched_rows for row in rows):
+            return 409, status | {"error": "too_many_unmatched_reports"}
         if sequence == len(log):
             log.append((rows, request.url.params.get("cursor")))
         elif sequence > len(log) or log[sequence][0] != rows:

@@ -86,7 +86,7 @@ def test_json_lines_and_parquet_give_the_clean_result(write_input):
     table = pyarrow.Table.from_pylist(ROWS)
     times = pyarrow.array(range(len(ROWS)), pyarrow.timestamp("ns"))
     pyarrow.parquet.write_table(table.append_column("time", times), path, row_group_size=1_000)
-    assert_batch_matches(read_batch(path), ROWS)
+    assert_batch_matches(read_batch(path, column_mapping={"event_time": ""}), ROWS)
 
 
 @pytest.mark.parametrize(

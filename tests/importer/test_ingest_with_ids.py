@@ -75,9 +75,11 @@ def test_rows_fenced_for_lack_of_a_time_zone_are_shared_by_a_second_run(driver):
     rows = create_rows(driver, 10)
     for row in rows:
         row["Txn Date"] = time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(row.pop("event_time")))
-    driver.ingest_text(format_csv(rows))
+    with pytest.raises(InvalidInputError, match="--time-zone"):
+        driver.ingest_text(format_csv(rows))
+    assert driver.count_transactions() == 0
+    driver.ingest_text(format_csv(rows), "--column", "event_time=")
     assert get_sharing_counts(driver) == (0, 0, 10, 0)
-    assert "--time-zone" in driver.output_lines[1]
     driver.ingest_text(format_csv(rows), "--time-zone", "UTC")
     assert get_sharing_counts(driver) == (10, 0, 0, 0)
     assert driver.count_transactions() == 10
@@ -118,7 +120,7 @@ def test_row_without_an_id_is_invalid(driver):
         driver.ingest_text(format_csv([first_row, second_row | {"transaction_id": "NULL"}]))
 
 
-def test_files_share_one_producer(driver, monkeypatch):
+def test_files_without_labels_share_one_producer(driver, monkeypatch):
     producer_ids, send = set(), Producer.send
 
     def record_producer(producer, *arguments):
@@ -127,7 +129,7 @@ def test_files_share_one_producer(driver, monkeypatch):
 
     monkeypatch.setattr(Producer, "send", record_producer)
     for row in create_rows(driver, 5):
-        driver.ingest_text(format_csv([row]))
+        driver.ingest_text(format_csv([row | {"is_fraud": None}]), "--kind", "transactions")
     assert (len(producer_ids), driver.count_transactions()) == (1, 5)
 
 

@@ -253,6 +253,7 @@ def test_rows_that_were_ingested_without_their_ids_do_not_count_again(driver):
     assert driver.count_transactions() == 4_500
 
 
+ZONE = "--time-zone", "UTC"
 # What release 0.2.0 stored for these rows, by their count. The longer file had a rejected footer.
 VERSION_1_PRODUCERS = {
     300: (
@@ -281,14 +282,14 @@ def store_version_1_cursor(driver, row_count, seed):
 def test_version_1_cursor_continues_a_growing_file(driver):
     rows = store_version_1_cursor(driver, 300, seed=1)
     for start, stop in itertools.pairwise([300, 300, 350, 400]):
-        assert driver.ingest_text(format_csv(rows[:stop])) == (stop - start, start, 0)
+        assert driver.ingest_text(format_csv(rows[:stop]), *ZONE) == (stop - start, start, 0)
     assert driver.count_transactions() == 400
 
 
 def test_version_1_cursor_does_not_hide_a_recurring_payment(driver):
     row = store_version_1_cursor(driver, 1, seed=2)[0]
-    assert driver.ingest_text(format_csv([row])) == (0, 1, 0)
+    assert driver.ingest_text(format_csv([row]), *ZONE) == (0, 1, 0)
     text = format_csv([row | {"transaction_id": row["transaction_id"] + 500, "date": "2026-04-01"}])
     with pytest.raises(ResumeError, match="--producer-id"):
-        driver.ingest_text(text)
-    assert driver.ingest_text(text, "--producer-id", "april") == (1, 0, 0)
+        driver.ingest_text(text, *ZONE)
+    assert driver.ingest_text(text, *ZONE, "--producer-id", "april") == (1, 0, 0)

@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 from meshwell.features import BENCHMARK_FEATURES, FeatureSpec, InvalidInputError, RowEncoder
 from meshwell.importer import ReadOptions, read_file
 from meshwell.importer.times import parse_time_zone, parse_times
-from tests.features.samples import ROW, SPEC, format_csv
+from tests.features.samples import ROW, format_csv
 from tests.importer.support import read_batch
 
 CHICAGO = ZoneInfo("America/Chicago")
@@ -118,9 +118,23 @@ def test_coarse_time_is_spread_by_the_id_alone(text, resolution_s, start, hour_c
 def test_time_under_another_name_is_read_if_its_zone_is_known(name, write_input):
     path = write_input(format_times(["2026-01-13 21:15"], name))
     assert read_batch(path, time_zone=CHICAGO).event_times[0] == EXPECTED_TIME
-    result = read_file(path, SPEC, ReadOptions())
-    assert np.isnan(result.batch.event_times[0])
-    assert name in result.notes[0] and "--time-zone" in result.notes[0]
+    with pytest.raises(InvalidInputError, match=f"{name}.*--time-zone.*--column event_time="):
+        read_batch(path)
+    assert np.isnan(read_batch(path, column_mapping={"event_time": ""}).event_times[0])
+
+
+@pytest.mark.parametrize(
+    ("cells", "option"),
+    [
+        ({"timestamp": "2026-01-13 21:15:00"}, "--time-zone"),
+        ({"Txn Date": "2026-01-13", "Txn Time": "21:15:00"}, "--time-zone"),
+        ({"Txn Timestamp": "1/2/2026 21:15:00Z"}, "--date-order"),
+        ({"Txn Timestamp": "260113211500"}, "--time-digits"),
+    ],
+)
+def test_ambiguous_time_under_another_name_is_never_dropped(cells, option, write_input):
+    with pytest.raises(InvalidInputError, match=option):
+        read_batch(write_input(format_csv([ROW | {"txn_id": 1} | cells])))
 
 
 @given(
@@ -145,9 +159,9 @@ def test_any_text_is_a_time_missing_or_an_error(texts):
 @pytest.mark.parametrize(
     ("text", "zone", "expected_hour"),
     [
-        ("2026-01-13 21:15:00", None, 21),
+        ("2026-01-13 21:15:00", CHICAGO, 21),
         ("2026-01-13T21:15:00.5-06:00", None, 3),
-        ("1/13/2026 9:15 PM CST", None, 21),
+        ("1/13/2026 9:15 PM CST", CHICAGO, 21),
         ("1768360500", None, 3),
         ("1768360500", CHICAGO, 21),
         ("2026-01-14T03:15:00Z", CHICAGO, 21),

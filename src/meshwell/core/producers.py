@@ -31,7 +31,7 @@ def _join_periods(first: Period | None, second: Period | None) -> Period | None:
 
 def _find_streamed_period(record: BatchRecord) -> Period | None:
     """Return the period of a batch of transactions with ids. The importer has its own history."""
-    is_streamed = record.producer_id != IMPORTER_PRODUCER_ID and any(record.id_hashes)
+    is_streamed = not record.producer_id.startswith(IMPORTER_PRODUCER_ID) and any(record.id_hashes)
     if not is_streamed or record.labels[0] >= LabelCode.FRAUD_REPORT:
         return None
     first_s, last_s, has_nan = find_time_range(record.transaction_times or record.share_times)

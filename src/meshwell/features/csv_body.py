@@ -93,6 +93,10 @@ def _find_header(schema: RowSchema, body: bytes) -> Generator[None, None, tuple[
         header = _parse_header(match[0], schema.column_names)
         if header.positions and required_names <= header.positions.keys():
             check_title_rows([_split_line(x, header.delimiter) for x in title_lines], header.cells)
+            read_indexes = set(header.positions.values())
+            schema.check_retraction_keys(
+                x for i, x in enumerate(header.cells) if i not in read_indexes
+            )
             if header.has_joined_rows:
                 raise ValueError(match.start())
             return header, match.start()

@@ -20,6 +20,8 @@ REPORT_FOOTER_PATTERN = (
 _NUMBER_PATTERN = re.compile(r"(?i)[\W\d]*+(e[-+]?\d+|usd|eur|gbp|cad|cr|dr)?[\W\d]*")
 _ID_PATTERN = re.compile(r"(?i)(\w+[-/#.]|(record|row|transaction)\W+)\d\S*")
 _NAME_COLUMN_PATTERN = re.compile(r"(?i)merch|name|shop|store|payee|vendor|seller|brand|descr")
+_ID_COLUMN_PATTERN = re.compile(r"(?i)(id|num|number|ref|reference)$")
+_LONE_ID_PATTERN = re.compile(r"\S+|[^\s:]+ \w*\d\w*")  # such as "txn:7", "#7" and "TXN 7"
 # Text with a space or colon, or a comment. A truncated id or date is none.
 _FOOTER_PATTERN = re.compile(r"#.*|(?=.*[^\W\d_]{3}).*[ :].*", re.DOTALL)
 _UNIT_PATTERN = re.compile(r"(?i)\W*+(usd|eur|gbp|cad|km|mi|miles|days?|h|hours?|utc)?\W*")
@@ -71,8 +73,11 @@ def is_summary_row(cells: Sequence[str], header: Sequence[str]) -> bool:
         return True
     # A row that was written with another delimiter is also a single cell.
     has_delimiters = len(re.findall(r"[;\t|]|,\S", first_cell)) + 1 >= len(header)
+    is_id = _ID_COLUMN_PATTERN.search(
+        header[min(indexes[0], len(header) - 1)]
+    ) and _LONE_ID_PATTERN.fullmatch(first_cell)
     return (
-        not (other_cells or has_delimiters)
+        not (other_cells or has_delimiters or is_id)
         and len(header) >= MIN_TABLE_WIDTH
         and _FOOTER_PATTERN.fullmatch(first_cell) is not None
     )

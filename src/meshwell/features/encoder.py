@@ -76,7 +76,8 @@ class RowEncoder:
 
     @cached_property
     def _featureless_schema(self) -> RowSchema:
-        return RowSchema(self.spec, RowKind.FRAUD_REPORTS, has_features=False)
+        schema = RowSchema(self.spec, RowKind.FRAUD_REPORTS, has_features=False)
+        return schema.declare_unused_keys(self._unused_keys)
 
     def encode_columns(
         self, columns: Columns, kind: RowKind | None = RowKind.LABELLED

@@ -5,7 +5,7 @@ import re
 from collections.abc import Generator
 from functools import partial
 
-from meshwell.features.batch import EVENT_TIME_COLUMN, EarlierIdHash, PackedBatch
+from meshwell.features.batch import EVENT_TIME_COLUMN, RETRACTION_COLUMN, EarlierIdHash, PackedBatch
 from meshwell.features.errors import InputTooLargeError, InvalidInputError
 from meshwell.features.rules import Role
 from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value, reject_value
@@ -50,20 +50,25 @@ def _check_row(schema: RowSchema, row_index: int, text: bytes) -> None:
     schema.check_row_keys(row_index, _ROW_DECODER.decode(text.decode(errors="replace")))
 
 
-def _find_column(names: tuple[str, ...], key: bytes) -> int:
-    name = _decode_value(key)
-    return names.index(name) if name in names else -1
+def _find_column(schema: RowSchema, key: bytes) -> int:
+    if (name := json.loads(key.decode(errors="replace"))) in schema.column_names:
+        return schema.column_names.index(name)
+    schema.check_retraction_keys([name])
+    return -1
 
 
 class JsonEncoder:
     def __init__(self, schema: RowSchema) -> None:
         self._schema = schema
-        self._find_column = partial(_find_column, schema.column_names)
+        self._find_column = partial(_find_column, schema)
         self._check_row = partial(_check_row, schema)
-        # A feature is checked only beside an unused key. A scored row's time is none with a card.
+        # A feature or the retraction flag is checked only beside an unused key, which is flag 2.
+        # A scored row's time is none with a card.
         has_time = schema.kind is None and EVENT_TIME_COLUMN in schema.column_names
         self._required_flags = bytes(
-            x.is_required
+            2
+            if x.name == RETRACTION_COLUMN
+            else x.is_required
             << (x.name in schema.feature_keys and not (has_time and x.format == "hour"))
             for x in schema.rules
         )

@@ -3,8 +3,9 @@
 import contextlib
 import copy
 import functools
+import re
 from array import array
-from collections.abc import Collection, Container, Generator, Sequence
+from collections.abc import Collection, Container, Generator, Iterable, Sequence
 from itertools import accumulate, chain
 from typing import cast
 
@@ -15,6 +16,7 @@ from meshwell.features.batch import (
     EVENT_TIME_COLUMN,
     ID_COLUMN,
     REPORT_TIME_COLUMN,
+    RETRACTION_ALIASES,
     RETRACTION_COLUMN,
     EarlierIdHash,
     EncodedBatch,
@@ -46,6 +48,9 @@ STEP_BYTES = 192 * 1024
 STEP_ROW_COUNT = 8_192
 TYPICAL_MIN_ROW_BYTES = 20
 CODE_BYTES = 8
+_RETRACTION_KEY_PATTERN = re.compile(  # in any case and punctuation
+    f"(?i)_({'|'.join([RETRACTION_COLUMN, *RETRACTION_ALIASES])})_".replace("_", r"[\W_]*+")
+)
 
 
 @functools.lru_cache(maxsize=512)
@@ -295,6 +300,15 @@ class RowSchema:
             self.check_absent_columns(own_rules, "in a fraud report, ")
         self.check_absent_columns(absent_rules)
 
+    def check_retraction_keys(self, keys: Iterable[object]) -> None:
+        """Refuse an unread one of `keys` that would leave its retractions counted as reports."""
+        for key in map(str, keys) if self.kind == RowKind.FRAUD_REPORTS else ():
+            if key not in self._known_keys and _RETRACTION_KEY_PATTERN.fullmatch(key):
+                raise InvalidInputError(
+                    f"{format_value(key)} is not read, so a retraction would count as a report; "
+                    f"rename it to {RETRACTION_COLUMN}, or list it in unused_keys"
+                )
+
     def check_row_keys(self, row_index: int, keys: Collection[str]) -> None:
         """An absent feature is missing, unless an unknown key may hold it or all the features.
 
@@ -303,6 +317,8 @@ class RowSchema:
         absent_rules = [rule for rule in self.rules if rule.name not in keys]
         unused_names = [str(key) for key in keys if key not in self._shared_names]
         check_name_lengths(unused_names)
+        if RETRACTION_COLUMN not in keys:
+            self.check_retraction_keys(unused_names)
         unused_keys = set(map(normalize_column_name, unused_names))
         has_features = any(name in keys for name in self.feature_keys)
         if self.kind == RowKind.FRAUD_REPORTS and not has_features:

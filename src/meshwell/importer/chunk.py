@@ -36,14 +36,14 @@ class TableChunk:
 
     `defects` describes, by line number, the rows that could not be split into cells, and
     `summary_line_numbers` lists the totals and footers. Neither kind is in `cells`.
-    `joined_index` is the column, if any, that has been joined into the event time's.
+    `joined_indexes` has, by the name of a time, the column that has been joined into its own.
     """
 
     cells: pa.RecordBatch
     line_numbers: LineNumbers
     defects: dict[int, str] = field(default_factory=dict)
     summary_line_numbers: list[int] = field(default_factory=list)
-    joined_index: int | None = None
+    joined_indexes: dict[str, int] = field(default_factory=dict)
     unterminated_line: UnterminatedLine | None = None
     key_lists: dict[tuple[str, ...], int] = field(default_factory=dict)  # of JSON, by first line
 

@@ -3,6 +3,7 @@
 import math
 import re
 from collections.abc import Mapping
+from datetime import UTC
 from functools import lru_cache
 
 import msgspec
@@ -131,7 +132,10 @@ class ColumnConverter:
         # DEFERRED_CODE is a negative float.
         if len(rows := np.flatnonzero(times < MIN_PLAIN_TIME_S)):
             zone, order = self._options.time_zone, self.date_order
-            times[rows], lengths_s, row_errors = parse_times(expanded_cells.take(rows), zone, order)
+            date_zone = UTC if name == REPORT_TIME_COLUMN else None
+            times[rows], lengths_s, row_errors = parse_times(
+                expanded_cells.take(rows), zone, order, date_zone
+            )
             resolutions_s[rows] = np.where(lengths_s, lengths_s, resolutions_s[rows])
             errors = {int(rows[index]): error for index, error in row_errors.items()}
         spreads_s = resolutions_s

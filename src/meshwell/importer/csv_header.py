@@ -112,7 +112,23 @@ def _find_header_line(
             f"semicolons, tabs or bars, in its first {MAX_TITLE_LINE_COUNT + 1} lines, and its "
             "first line is not a JSON object"
         )
-    return max(ratings, key=ratings.__getitem__)
+    header_index, delimiter = max(ratings, key=ratings.__getitem__)
+    for index in range(header_index - 1):
+        first_cells, next_cells = (split_line(line, delimiter) for line in lines[index : index + 2])
+        if (
+            ratings.get((index, delimiter), (0,))[0] > 1
+            and len(first_cells) == len(next_cells)
+            and any(next_cells)
+        ):
+            raise InvalidInputError(describe_second_header(header_index + 1))
+    return header_index, delimiter
+
+
+def describe_second_header(line_number: int) -> str:
+    return (
+        f"line {line_number} is a second header with other columns, or in another order; "
+        "split the file there"
+    )
 
 
 def _list_row_widths(

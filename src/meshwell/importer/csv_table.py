@@ -17,7 +17,12 @@ from meshwell.features.csv_layout import (
 )
 from meshwell.features.spelling import normalize_column_name
 from meshwell.importer.chunk import LineNumbers, TableChunk, UnterminatedLine
-from meshwell.importer.csv_header import CsvLayout, check_quoted_line_breaks, split_line
+from meshwell.importer.csv_header import (
+    CsvLayout,
+    check_quoted_line_breaks,
+    describe_second_header,
+    split_line,
+)
 from meshwell.importer.text_input import MAX_ROW_LENGTH, terminate_line
 
 # Above the length of a block. Only blank lines, which Arrow expands to whole rows, can exceed it.
@@ -183,8 +188,5 @@ def is_repeated_header(row: list[str], header: list[str], line_number: int) -> b
     if 2 * len(set(keys).intersection(header_keys) - {""}) <= len(header):
         return False
     if keys[: len(header)] != header_keys:
-        raise InvalidInputError(
-            f"line {line_number} is a second header with other columns, or in another order; "
-            "split the file there"
-        )
+        raise InvalidInputError(describe_second_header(line_number))
     return True

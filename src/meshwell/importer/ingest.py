@@ -1,7 +1,8 @@
 """Sends the rows of a file to a learner, each row once.
 
-The learner recognizes a row with an id, so all such rows are sent. Rows that were ingested without
-ids, or are repeated without them, are recognized here, by the file's cursor and by the history.
+The learner recognizes a row with an id, so such rows are sent again, except as in `label_blocks`.
+Rows that were ingested without ids, or are repeated without them, are recognized here, by the
+file's cursor and by the history.
 """
 
 from collections import deque
@@ -13,7 +14,7 @@ from itertools import chain, pairwise
 from multiprocessing.pool import ThreadPool
 from uuid import uuid4
 
-from meshwell.client import BatchReceipt, Body, Client, Producer, SequenceError
+from meshwell.client import ApiError, BatchReceipt, Body, Client, Producer, SequenceError
 from meshwell.config.member import DAY_S
 from meshwell.features import (
     ID_COLUMN,
@@ -43,10 +44,12 @@ from meshwell.importer.earlier_ids import check_earlier_ids, check_ignored_ids
 from meshwell.importer.earlier_readings import list_earlier_rows, list_encodings
 from meshwell.importer.history import IngestHistory
 from meshwell.importer.identity import read_anonymous_chunks
+from meshwell.importer.label_blocks import EMPTY_CURSOR, LabelBatch, split_label_batches
 from meshwell.importer.overlap import (
     Overlap,
     compute_first_digest,
     list_ordered_overlaps,
+    list_repeated_windows,
     list_unordered_overlaps,
     record_batch,
     record_batches_with_ids,
@@ -85,6 +88,7 @@ class FileIngest:
     def __post_init__(self) -> None:
         self.has_ids = ID_COLUMN in self.reader.column_indexes
         self._new_batches = deque[EncodedBatch]()  # acknowledged with ids, and not yet recorded
+        self._label_batches = deque[LabelBatch]()  # one for each chunk that is about to be sent
 
     def send_rows(self, on_progress: Callable[[IngestSummary], None]) -> IngestSummary:
         chunks = self._read_valid_rows(on_progress)
@@ -97,6 +101,9 @@ class FileIngest:
             producer.declaration_id = f"ingest-{uuid4()}"
             self.client.create_producer(producer.declaration_id).remove_fence(is_history=True)
         new_rows = self._skip_ingested_rows(chain([first_rows], chunks), producer, tracker)
+        is_labelled = self.reader.kind is RowKind.LABELLED
+        if is_labelled and producer.producer_id == IMPORTER_PRODUCER_ID:
+            new_rows = self._skip_sent_labels(new_rows, producer.declaration_id)
         # Later rows are parsed while the learner works. The pool's thread is a daemon, so an
         # interrupt does not wait for its retries.
         with ThreadPool(1) as pool:
@@ -106,6 +113,7 @@ class FileIngest:
                     arguments = (_split_rows(rows), producer, tracker)
                     pending_send.get()
                     self._check_overlap(rows, next_rows, producer.producer_id)
+                    self._check_repetition(rows, next_rows, producer.producer_id, tracker.row_count)
                     if producer.streamed_period_s:
                         self._check_streamed_period(rows, *producer.streamed_period_s)
                     pending_send = pool.apply_async(self._send_chunk, arguments)
@@ -210,19 +218,62 @@ class FileIngest:
         if tracker.row_count < stored.row_count:
             tracker.verify_cursor(stored, producer.producer_id)
 
+    def _skip_sent_labels(
+        self, chunks: Iterable[ValidRows], declaration_id: str | None
+    ) -> Iterator[ValidRows]:
+        sharing_mode = f"{self.is_local_only} {self.is_unfenced}"
+        for batch in split_label_batches(chunks, self.client.create_producer, sharing_mode):
+            if batch.is_sent:
+                self.summary.sent_label_count += batch.rows.batch.row_count
+            else:
+                batch.producer.declaration_id = declaration_id
+                self._label_batches.append(batch)
+                yield batch.rows
+
     def _send_chunk(
         self, batches: list[tuple[ValidRows, Body]], producer: Producer, tracker: CursorTracker
     ) -> None:
         """Only a file without ids uses the history here, and only one with ids elsewhere."""
-        for batch_rows, body in batches:
+        if self._label_batches:
+            _, producer, cursor, _ = self._label_batches.popleft()
+            for index, (rows, body) in enumerate(batches, 1):
+                self._send_rows_with_ids(
+                    rows, body, producer, cursor if index == len(batches) else None
+                )
+            if self.summary.changed_row_count:  # The next run must report them too.
+                self._send_batch(Body(b"[]"), producer, EMPTY_CURSOR)
+            return
+        for rows, body in batches:
             if self.has_ids:
-                receipt = self._send_batch(body, producer, tracker.get_cursor().format_text())
-                is_new = receipt.duplicate_row_count < batch_rows.batch.row_count
-                if is_new and self.reader.has_features:
-                    self._new_batches.append(batch_rows.batch)
+                self._send_rows_with_ids(rows, body, producer, tracker.get_cursor().format_text())
             else:
-                receipt = self._send_recorded_batch(batch_rows, body, producer, tracker)
-            self.summary.add_receipt(receipt, batch_rows.batch)
+                receipt = self._send_recorded_batch(rows, body, producer, tracker)
+                self.summary.add_receipt(receipt, rows.batch)
+
+    def _send_rows_with_ids(
+        self, rows: ValidRows, body: Body, producer: Producer, cursor: str | None
+    ) -> None:
+        """A batch is refused whole if too many reports would wait, so bisect it."""
+        try:
+            receipt = self._send_batch(body, producer, cursor)
+        except ApiError as error:
+            if error.code != "too_many_unmatched_reports":
+                raise
+            sequence = producer.next_sequence
+            producer.resume()  # It permits another batch.
+            producer.next_sequence = sequence  # A restore must still show as a gap.
+            middle = rows.batch.row_count // 2
+            self.summary.refused_row_count += not middle
+            for part in (
+                (rows.slice_rows(0, middle), rows.slice_rows(middle, None)) if middle else ()
+            ):
+                self._send_rows_with_ids(
+                    part, Body(format_json_columns(part.columns)), producer, cursor
+                )
+            return
+        if receipt.duplicate_row_count < rows.batch.row_count and self.reader.has_features:
+            self._new_batches.append(rows.batch)
+        self.summary.add_receipt(receipt, rows.batch)
 
     def _check_streamed_period(self, rows: ValidRows, first_s: float, last_s: float) -> None:
         """Refuse rows without ids that may repeat rows which another program sent with ids."""
@@ -268,6 +319,30 @@ class FileIngest:
                 "pass --allow-overlap if they are different transactions"
             )
 
+    def _check_repetition(
+        self, rows: ValidRows, next_rows: ValidRows, producer_id: str, sent_count: int
+    ) -> None:
+        """Refuse consecutive rows without ids that repeat earlier ones of the same file."""
+        if self.has_ids or self.is_local_only or self.is_overlap_allowed:
+            return
+        batch = concatenate_batches(
+            [rows.batch, next_rows.slice_rows(0, LOOKAHEAD_ROW_COUNT).batch]
+        )
+        row_indexes = list_repeated_windows(self.reader.spec, batch) + [
+            row_index
+            for row_index, sent in list_ordered_overlaps(self.history, self.reader.spec, batch)
+            if sent.producer_id == producer_id and sent.is_covered(sent_count)
+        ]
+        if row_indexes:
+            line_number = [*rows.line_numbers, *next_rows.line_numbers][min(row_indexes)]
+            raise ResumeError(
+                f"the rows around {self.reader.table.location_unit} {line_number} repeat earlier "
+                "rows of this file, without ids, and would count twice. "
+                f"{self.summary.durable_row_count} rows of this file are ingested; remove the "
+                "repeated rows and run again, or pass --allow-overlap if they are different "
+                "transactions"
+            )
+
     def _list_overlaps(self, rows: ValidRows, next_rows: ValidRows) -> Iterator[Overlap]:
         """An overlap that starts in `rows` may have its first recorded window in `next_rows`."""
         next_rows = next_rows.slice_rows(0, LOOKAHEAD_ROW_COUNT)
@@ -300,7 +375,7 @@ class FileIngest:
             self.history.mark_replaced_batches(producer_id, start_index, batch_id)
         return receipt
 
-    def _send_batch(self, body: Body, producer: Producer, cursor: str) -> BatchReceipt:
+    def _send_batch(self, body: Body, producer: Producer, cursor: str | None) -> BatchReceipt:
         while True:
             try:
                 return producer.send(body, cursor, self.is_local_only, self.reader.kind)

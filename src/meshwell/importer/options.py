@@ -15,6 +15,7 @@ from meshwell.features import (
     InvalidInputError,
     format_value,
 )
+from meshwell.features.batch import RETRACTION_ALIASES
 from meshwell.features.local_columns import LocalColumns
 from meshwell.features.spelling import normalize_column_name
 
@@ -28,6 +29,7 @@ DIGIT_LAYOUTS = (
     *("hhmm", "hhmmss"),
 )
 
+TIME_COLUMNS = (EVENT_TIME_COLUMN, REPORT_TIME_COLUMN)
 _TRANSACTION_WORDS = ("transaction", "trans", "tran", "txn", "trx", "tx")
 _TIME_WORDS = ("timestamp", "datetime", "date", "time")
 # Any other alias of the event time could name another event, such as the load into a warehouse.
@@ -55,7 +57,7 @@ COLUMN_ALIASES = {
         for suffix in ("at", *_TIME_WORDS, "on")
         for word in ("reported", "report", "disputed", "dispute", "chargeback")
     ),
-    RETRACTION_COLUMN: ("retracted", "is_withdrawn", "withdrawn"),
+    RETRACTION_COLUMN: RETRACTION_ALIASES,
 }
 _normalize_name = lru_cache(maxsize=4_096)(normalize_column_name)  # Each chunk repeats them.
 
@@ -64,8 +66,8 @@ _normalize_name = lru_cache(maxsize=4_096)(normalize_column_name)  # Each chunk 
 class ReadOptions:
     """`file_format`, `decimal_mark` and `date_order` are found from the content if they are None.
 
-    `column_mapping` maps a column to its name in the file, or to "" if it is not to be read. The
-    event time can be mapped to "DATE_COLUMN+TIME_COLUMN". `time_digits` is "unix", "days" (of a
+    `column_mapping` maps a column to its name in the file, or to "" if it is not to be read. A
+    time can be mapped to "DATE_COLUMN+TIME_COLUMN". `time_digits` is "unix", "days" (of a
     spreadsheet) or one of DIGIT_LAYOUTS.
     `implied_decimals` gives the number of fraction digits of a column without a decimal mark.
     `time_zone` applies to the times that state none. `anonymous_columns` identify no cardholder,
@@ -125,7 +127,7 @@ class ReadOptions:
         for name in names:
             if name in self.column_mapping:
                 file_columns.append(self.column_mapping[name])
-                if name == EVENT_TIME_COLUMN and "+" in self.column_mapping[name]:
+                if name in TIME_COLUMNS and "+" in self.column_mapping[name]:
                     file_columns.append(self.column_mapping[name].partition("+")[0])
             else:
                 file_columns += [name, *COLUMN_ALIASES.get(name, ())]

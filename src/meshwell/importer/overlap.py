@@ -94,6 +94,12 @@ def list_ordered_overlaps(
             yield Overlap(int(starts[index]), sent_batch)
 
 
+def list_repeated_windows(spec: FeatureSpec, batch: EncodedBatch) -> list[int]:
+    """Return the row indexes at which a window repeats an earlier one of `batch`."""
+    starts, digests = next(list_windows(spec, batch))
+    return list(np.delete(starts, np.unique(digests, return_index=True)[1]).tolist())
+
+
 def list_unordered_overlaps(history: IngestHistory, batch: EncodedBatch) -> Iterator[Overlap]:
     """Yield the rows that equal those of one earlier file more often than chance explains."""
     digests = compute_row_digests(batch)

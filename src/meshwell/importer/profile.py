@@ -129,7 +129,7 @@ def _add_counts(profile: FileProfile, reader: FileReader, chunk: FileChunk) -> N
     profile.rejected_row_count += len(chunk.rejections)
     line_numbers = list(chunk.rejections)[: MAX_EXAMPLE_COUNT - len(profile.rejections)]
     profile.rejections += [reader.describe_rejection(chunk, number) for number in line_numbers]
-    used_indexes = {*reader.column_indexes.values(), chunk.source.joined_index}
+    used_indexes = {*reader.column_indexes.values(), *chunk.source.joined_indexes.values()}
     profile.ignored_columns = [
         redact_text(name) for i, name in enumerate(chunk.source.header) if i not in used_indexes
     ]

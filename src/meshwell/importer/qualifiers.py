@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshwell.arrays import BoolArray, Float64Array
-from meshwell.features import InvalidInputError, format_value
+from meshwell.features import RETRACTION_COLUMN, InvalidInputError, format_value
 from meshwell.importer.chunk import ConvertedColumn
 from meshwell.importer.options import ReadOptions
 from meshwell.importer.time_agreement import list_wall_times
@@ -34,6 +34,35 @@ _OTHER_NAME_PATTERN = re.compile(
     r"(?i)^(?!.*(dr[\W_]?cr|cr[\W_]?dr))"
     r".*(card|product|funding|account|acct|payment|method|tender|status|grade|channel)"
 )
+_OUTCOME_NAME_PATTERN = re.compile(
+    r"(?i)retract|withdrawn|reversed|cancell?ed|status|outcome|resolution|disposition|decision"
+)
+_OUTCOME_PATTERN = r"(?i)^\W*(won|withdrawn|retracted)\W*$"
+
+
+def check_outcomes(
+    retraction_flags: ConvertedColumn | None, unread_columns: Mapping[str, pa.Array]
+) -> None:
+    """Refuse a dispute file with an unread column that may state that a report is no fraud.
+
+    Which outcomes mean fraud depends on the member's side in the dispute, so none is interpreted.
+    """
+    for name, cells in unread_columns.items():
+        if retraction_flags is None and _OUTCOME_NAME_PATTERN.search(name):
+            outcomes = cells.filter(pc.not_equal(cells, ""))
+        else:
+            reports = (
+                cells if retraction_flags is None else cells.filter(retraction_flags.codes != 1)
+            )
+            outcomes = reports.filter(pc.match_substring_regex(reports, _OUTCOME_PATTERN))
+        if len(outcomes):
+            values = ", ".join(map(format_value, outcomes.unique()[:5].to_pylist()))
+            raise InvalidInputError(
+                f"column {format_value(name)} has outcomes such as {values}, but is not read, so "
+                f"those rows would count as fraud. Set a column {RETRACTION_COLUMN} to true in the "
+                f"rows that are no fraud, or pass --column {RETRACTION_COLUMN}=FILE_COLUMN for "
+                f"such a flag. If the others are frauds, pass --ignore-column {format_value(name)}"
+            )
 
 
 def check_meridiems(

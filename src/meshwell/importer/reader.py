@@ -17,6 +17,7 @@ from meshwell.features import (
     EVENT_TIME_COLUMN,
     ID_COLUMN,
     REPORT_TIME_COLUMN,
+    RETRACTION_COLUMN,
     ColumnRule,
     DecimalMark,
     EncodedBatch,
@@ -40,8 +41,13 @@ from meshwell.importer.columns import ColumnConverter
 from meshwell.importer.csv_table import is_repeated_header
 from meshwell.importer.decimal_mark import DecimalMarkDetector
 from meshwell.importer.json_table import check_alias_keys, check_omitted_keys
-from meshwell.importer.options import DateOrder, ReadOptions
-from meshwell.importer.qualifiers import check_meridiems, check_midnights, check_signs
+from meshwell.importer.options import TIME_COLUMNS, DateOrder, ReadOptions
+from meshwell.importer.qualifiers import (
+    check_meridiems,
+    check_midnights,
+    check_outcomes,
+    check_signs,
+)
 from meshwell.importer.rejects import REJECT_COLUMNS, add_recorded_options, unescape_cells
 from meshwell.importer.tables import FileTable, open_table
 from meshwell.importer.time_columns import (
@@ -50,7 +56,7 @@ from meshwell.importer.time_columns import (
     find_instant_column,
     join_time_columns,
 )
-from meshwell.importer.times import UndeclaredTimeError, parse_times
+from meshwell.importer.times import AmbiguousTimeError, UndeclaredTimeError, parse_times
 from meshwell.importer.unterminated_line import read_complete_rows
 
 MAX_LISTED_COLUMN_COUNT = 40
@@ -85,9 +91,9 @@ class FileReader:
         self.blank_names = [x for x in spec.column_names if options.column_mapping.get(x) == ""]
         self._check_kind()
         self._locate_columns(self.head.header)
-        joined_head = join_time_columns(self.head, options)
+        joined_head = self._join_times(self.head)
         self._drop_unreadable_time_alias(joined_head)
-        self._check_event_time(joined_head)
+        self._check_times(joined_head)
         self._note_absent_local_columns()
         for name in self._derived_hour_names:
             index = self.column_indexes[name]
@@ -173,15 +179,14 @@ class FileReader:
 
     def _omit_features(self, options: ReadOptions) -> ReadOptions:
         """The learner takes a report's features and event time from its transaction."""
-        if options.time_zone is None:
-            for index in options.find_column_indexes(
-                self.head.header, [REPORT_TIME_COLUMN]
-            ).values():
-                if parse_times(self.head.cells[index], None, options.date_order or "mdy")[2]:
-                    self.table.notes.append("A report time without a UTC offset is read as UTC.")
         omitted = dict.fromkeys([*self.spec.column_names, EVENT_TIME_COLUMN], "")
-        mapping = {**options.column_mapping, **omitted}
-        return replace(options, column_mapping=mapping, time_zone=options.time_zone or UTC)
+        return replace(options, column_mapping={**options.column_mapping, **omitted})
+
+    def _join_times(self, chunk: TableChunk) -> TableChunk:
+        names = [EVENT_TIME_COLUMN]
+        if self.kind is RowKind.FRAUD_REPORTS:
+            names = [name for name in TIME_COLUMNS if name in self.column_indexes]
+        return join_time_columns(chunk, self.options, names)
 
     def _check_kind(self) -> None:
         """Refuse fraud reports as transactions, which would make every fraud legitimate."""
@@ -230,7 +235,7 @@ class FileReader:
             )
 
     def _drop_unreadable_time_alias(self, head: TableChunk) -> None:
-        """Replace or ignore an alias of the event time that has no valid value."""
+        """Replace, refuse or ignore an alias of the event time that has no valid value."""
         index = self.column_indexes.get(EVENT_TIME_COLUMN)
         if index is None or EVENT_TIME_COLUMN in self.options.column_mapping:
             return
@@ -245,6 +250,13 @@ class FileReader:
                 self.options = replace(self.options, column_mapping=mapping)
                 self._locate_columns(head.header)
                 return
+            for row_index, error in sorted(errors.items()):
+                if isinstance(error, AmbiguousTimeError) and self.kind is not RowKind.FRAUD_REPORTS:
+                    raise InvalidInputError(
+                        f"{self.table.location_unit} {head.line_numbers[row_index]}, column "
+                        f"{format_value(name)}, value {format_value(cells[row_index].as_py())}: "
+                        f"{error}, or --column {EVENT_TIME_COLUMN}= to leave the column unread"
+                    )
             self._is_time_ignored = True
             del self.column_indexes[EVENT_TIME_COLUMN]
             self.table.notes.append(
@@ -252,11 +264,11 @@ class FileReader:
                 f"{errors[min(errors)]}."
             )
 
-    def _check_event_time(self, head: TableChunk) -> None:
-        if (index := self.column_indexes.get(EVENT_TIME_COLUMN)) is None:
+    def _check_times(self, head: TableChunk) -> None:
+        name = REPORT_TIME_COLUMN if self.kind is RowKind.FRAUD_REPORTS else EVENT_TIME_COLUMN
+        if (index := self.column_indexes.get(name)) is None:
             return
-        if self.kind is not RowKind.FRAUD_REPORTS:
-            check_unjoined_time(head, index, self._get_unread_columns(head), self.options)
+        check_unjoined_time(name, head, index, self._get_unread_columns(head), self.options)
         if self._derived_hour_names and self.options.time_zone is None:
             self.table.notes.append(
                 f"Column {self._derived_hour_names[0]!r} is the hour of {EVENT_TIME_COLUMN} in "
@@ -264,8 +276,10 @@ class FileReader:
             )
 
     def _get_unread_columns(self, source: TableChunk) -> dict[str, pa.Array]:
-        used_indexes = {*self.column_indexes.values(), source.joined_index}
+        used_indexes = {*self.column_indexes.values(), *source.joined_indexes.values()}
         ignored_keys = set(map(normalize_column_name, self.options.ignored_columns))
+        if not self.has_features:
+            ignored_keys.update(map(normalize_column_name, self.spec.column_names))
         return {
             name: source.cells[index]
             for index, name in enumerate(source.header)
@@ -288,6 +302,8 @@ class FileReader:
         self, source: TableChunk, converted: dict[str, ConvertedColumn], is_valid: NDArray[np.bool_]
     ) -> None:
         unread_columns = self._get_unread_columns(source)
+        if self.kind is RowKind.FRAUD_REPORTS:
+            check_outcomes(converted.get(RETRACTION_COLUMN), unread_columns)
         # The amounts of fraud reports are those of their transactions.
         is_sign_known = self.options.has_signed_amounts or self.kind is RowKind.FRAUD_REPORTS
         for name, index in self.column_indexes.items():
@@ -305,11 +321,11 @@ class FileReader:
 
     def _encode_chunk(self, original: TableChunk) -> FileChunk:
         self._locate_columns(original.header)
-        source = join_time_columns(original, self.options)
+        source = self._join_times(original)
         if not self.table.has_header:
             check_alias_keys(source, list(self.rules), self.options)
             self._check_omitted_keys(source)
-        for name in self.rules.keys() & {EVENT_TIME_COLUMN, REPORT_TIME_COLUMN}:
+        for name in self.rules.keys() & TIME_COLUMNS:
             check_time_aliases(name, original, source, self.options)
         cells = {name: source.cells[index] for name, index in self.column_indexes.items()}
         if self.has_features:
@@ -324,8 +340,7 @@ class FileReader:
         rejections, is_valid = dict(source.defects), np.ones(len(source.cells), bool)
         invalid_cells: set[str] = set()
         for name, column in converted.items():
-            joined_index = source.joined_index if name == EVENT_TIME_COLUMN else None
-            indexes = {self.column_indexes.get(name), joined_index} - {None}
+            indexes = {self.column_indexes.get(name), source.joined_indexes.get(name)} - {None}
             for row_index, error in sorted(column.errors.items()):
                 line_number, cell = int(source.line_numbers[row_index]), cells[name][row_index]
                 invalid_cells.update(original.cells[i][row_index].as_py() for i in indexes)

@@ -100,7 +100,7 @@ class RejectsWriter:
         decimal_mark: DecimalMark,
     ) -> None:
         source, rejections = chunk.source, chunk.rejections
-        indexes = (i for i in (*column_indexes, source.joined_index) if i is not None)
+        indexes = (*column_indexes, *source.joined_indexes.values())
         self._names_by_index |= {index: source.header[index] for index in sorted(indexes)}
         is_rejected = np.isin(source.line_numbers, list(rejections))
         columns = [

@@ -47,7 +47,7 @@ def read_sample(
     names_by_index = {
         index: name
         for name, index in (options.find_column_indexes(header, own_names) | indexes).items()
-        if index != chunk.joined_index or index in indexes.values()
+        if index not in chunk.joined_indexes.values() or index in indexes.values()
     }
     sample = {name: columns[index] for index, name in sorted(names_by_index.items())}
     return sample, table.decimal_mark or mark_counts.most_common(1)[0][0]

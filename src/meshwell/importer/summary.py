@@ -36,6 +36,8 @@ class IngestSummary:
     rejected_row_count: int = 0
     changed_row_count: int = 0
     unmatched_row_count: int = 0
+    sent_label_count: int = 0  # skipped by the reading thread, and not in `duplicate_row_count`
+    refused_row_count: int = 0  # unmatched reports for which the learner has no room
     retraction_count: int = 0  # Among the fenced rows.
     max_late_age_s: float = 0.0
 
@@ -46,7 +48,11 @@ class IngestSummary:
 
     @property
     def durable_row_count(self) -> int:
-        return self.new_row_count + self.duplicate_row_count
+        return self.new_row_count + self.skipped_row_count
+
+    @property
+    def skipped_row_count(self) -> int:
+        return self.duplicate_row_count + self.sent_label_count
 
     def add_receipt(self, receipt: BatchReceipt, batch: EncodedBatch) -> None:
         self.scheduled_row_count += receipt.scheduled_row_count
@@ -70,6 +76,13 @@ class IngestSummary:
             "export ids that are unique across days and terminals, and ingest them again."
         )
 
+    def describe_refusals(self) -> str:
+        return (
+            f"{self.refused_row_count} rows are not stored: the learner has no transaction for "
+            "them, and already has its maximum of unmatched reports. All other rows are ingested. "
+            "Run again after ingesting their transactions, or after earlier reports have expired."
+        )
+
     def describe_unmatched(self) -> str:
         return (
             f"{self.unmatched_row_count} rows have no transaction in the learner. They are stored, "
@@ -80,7 +93,7 @@ class IngestSummary:
         """Return one line with the four counts and the advice that applies."""
         sentences = [
             f"Sharing: {self.scheduled_row_count} scheduled, {self.late_row_count} late, "
-            f"{self.fenced_row_count} fenced, {self.duplicate_row_count} duplicate."
+            f"{self.fenced_row_count} fenced, {self.skipped_row_count} duplicate."
         ]
         if self.late_row_count or self.fenced_row_count:
             sentences.append("Late and fenced rows train only the local model.")

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from meshwell.arrays import Float64Array
 from meshwell.config.member import DAY_S
-from meshwell.features import EVENT_TIME_COLUMN, InvalidInputError, format_value
+from meshwell.features import InvalidInputError, format_value
 from meshwell.importer.chunk import TableChunk
 from meshwell.importer.digit_times import expand_digit_times
 from meshwell.importer.options import DateOrder, ReadOptions
@@ -84,10 +84,8 @@ def check_conflicts(
     for row in np.flatnonzero(is_conflict)[:1]:
         columns = " and ".join(format_value(chunk.header[i]) for i in column_indexes)
         cells = " and ".join(format_value(chunk.cells[i][row].as_py()) for i in column_indexes)
-        advice = f"--column {name}=FILE_COLUMN"
-        if name == EVENT_TIME_COLUMN:
-            advice += f"+ for one column alone, or --column {name}=DATE_COLUMN+TIME_COLUMN"
         raise InvalidInputError(
             f"ambiguous {name}: columns {columns} disagree, first in the values {cells}; "
-            f"pass {advice}"
+            f"pass --column {name}=FILE_COLUMN+ for one column alone, or "
+            f"--column {name}=DATE_COLUMN+TIME_COLUMN"
         )

@@ -1,7 +1,7 @@
-"""Joins the two columns of an event time that a file splits into a date and a time of day."""
+"""Joins the two columns of a time that a file splits into a date and a time of day."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -9,11 +9,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshwell.config.member import DAY_S
-from meshwell.features import EVENT_TIME_COLUMN, REPORT_TIME_COLUMN, InvalidInputError, format_value
+from meshwell.features import EVENT_TIME_COLUMN, InvalidInputError, format_value
 from meshwell.features.spelling import MISSING_WORDS, normalize_column_name
 from meshwell.importer.chunk import TableChunk
 from meshwell.importer.digit_times import MIN_PLAIN_TIME_S, check_day_numbers, expand_digit_times
-from meshwell.importer.options import COLUMN_ALIASES, TRANSACTION_TIME_ALIASES, ReadOptions
+from meshwell.importer.options import (
+    COLUMN_ALIASES,
+    TIME_COLUMNS,
+    TRANSACTION_TIME_ALIASES,
+    ReadOptions,
+)
 from meshwell.importer.time_agreement import (
     check_conflicts,
     find_clock_conflicts,
@@ -49,10 +54,13 @@ _ROUND_TIME_PATTERN = r"(?i)[t ]\d\d:(00|15|30|45)(:00([.,]0+)?)? ?(z|utc|[-+][\
 _CLOCK_PATTERN = r"(?i)^\s*(\d\d?(:\d\d.*| ?[ap]\.?m\.?)|([01]?\d|2[0-3])(\.?[0-5]\d){1,2})\s*$"
 
 
-def join_time_columns(chunk: TableChunk, options: ReadOptions) -> TableChunk:
-    """Return `chunk` with both parts in the event time's column, and the other column's index."""
-    index = options.find_column_indexes(chunk.header, [EVENT_TIME_COLUMN]).get(EVENT_TIME_COLUMN)
-    return chunk if index is None else _join_column(chunk, index, options)
+def join_time_columns(
+    chunk: TableChunk, options: ReadOptions, names: Sequence[str] = (EVENT_TIME_COLUMN,)
+) -> TableChunk:
+    """Return `chunk` with both parts of each of the times `names` in that time's column."""
+    for name, index in options.find_column_indexes(chunk.header, names).items():
+        chunk = _join_column(name, chunk, index, options)
+    return chunk
 
 
 def check_time_aliases(
@@ -64,8 +72,8 @@ def check_time_aliases(
     if index is None or keys[index] == normalize_column_name(name):
         return
     used_indexes = [index]
-    if name == EVENT_TIME_COLUMN and joined.joined_index is not None:
-        used_indexes.append(joined.joined_index)
+    if name in joined.joined_indexes:
+        used_indexes.append(joined.joined_indexes[name])
     alias_keys = set(options.list_column_keys([name]))
     if all(keys[i] in _TRANSACTION_KEYS for i in used_indexes) or (
         keys[index] in _TRANSACTION_KEYS and "time" in keys[index]
@@ -73,7 +81,7 @@ def check_time_aliases(
         alias_keys &= _TRANSACTION_KEYS
     for other_index, key in enumerate(keys):
         if key in alias_keys and other_index not in used_indexes:
-            other_cells = _join_column(source, other_index, options).cells[other_index]
+            other_cells = _join_column(name, source, other_index, options).cells[other_index]
             is_conflict = find_time_conflicts(joined.cells[index], other_cells, options)
             check_conflicts(name, source, [*used_indexes, other_index], is_conflict)
 
@@ -96,40 +104,50 @@ def find_instant_column(
 
 def list_time_indexes(header: list[str], options: ReadOptions) -> set[int]:
     """Return the columns whose names suggest the event time, the report time or a part of one."""
-    keys = options.list_column_keys([EVENT_TIME_COLUMN, REPORT_TIME_COLUMN])
-    indexes = {index for index, name in enumerate(header) if normalize_column_name(name) in keys}
-    return indexes.union(*(_find_time_columns(header, index, options) or () for index in indexes))
+    indexes = set[int]()
+    for name in TIME_COLUMNS:
+        keys = options.list_column_keys([name])
+        for index, key in enumerate(map(normalize_column_name, header)):
+            if key in keys:
+                indexes.update([index], _find_time_columns(name, header, index, options) or ())
+    return indexes
 
 
 def check_unjoined_time(
-    chunk: TableChunk, index: int, unread_columns: Mapping[str, pa.Array], options: ReadOptions
+    name: str,
+    chunk: TableChunk,
+    index: int,
+    unread_columns: Mapping[str, pa.Array],
+    options: ReadOptions,
 ) -> None:
     """Refuse dates alone in column `index`, if an unread column can be their times of day."""
-    is_declared = "+" in options.column_mapping.get(EVENT_TIME_COLUMN, "")
-    if chunk.joined_index is not None or is_declared or options.time_resolution_s == DAY_S:
+    is_declared = "+" in options.column_mapping.get(name, "")
+    if name in chunk.joined_indexes or is_declared or options.time_resolution_s == DAY_S:
         return
     dates = normalize_time_cells(chunk.cells[index][:PREVIEW_ROW_COUNT])
     if not _has_pattern(dates, _DATE_PATTERN) or _has_pattern(dates, r"\d{9}"):
         return
-    for name, column in unread_columns.items():
+    for clock_name, column in unread_columns.items():
+        if name != EVENT_TIME_COLUMN and normalize_column_name(clock_name) in _TRANSACTION_KEYS:
+            continue
         cells = column[:PREVIEW_ROW_COUNT]
         # A numeric column has lost its leading zeros, but not in every time of day.
         has_hour = pc.match_substring_regex(cells, _CLOCK_PATTERN).true_count
         if has_hour and _has_pattern(cells, rf"{_CLOCK_PATTERN}|^[0-5]?\d([0-5]\d)?$"):
-            option = f"{EVENT_TIME_COLUMN}={chunk.header[index]}+"
+            option = f"{name}={chunk.header[index]}+"
             raise InvalidInputError(
-                f"{EVENT_TIME_COLUMN} has only dates. If column {format_value(name)} is its time "
-                f"of day, pass --column {format_value(option + name)}. If it is not, or these rows "
+                f"{name} has only dates. If column {format_value(clock_name)} is its time of day, "
+                f"pass --column {format_value(option + clock_name)}. If it is not, or these rows "
                 f"were already ingested without it, pass --column {format_value(option)}"
             )
 
 
 def _find_time_columns(
-    header: list[str], index: int, options: ReadOptions
+    name: str, header: list[str], index: int, options: ReadOptions
 ) -> tuple[int, int] | None:
     """Return the indexes of the date and the time of day. Only names decide, and no row does."""
     keys = list(map(normalize_column_name, header))
-    key, mapped_name = keys[index], options.column_mapping.get(EVENT_TIME_COLUMN, "")
+    key, mapped_name = keys[index], options.column_mapping.get(name, "")
     if mapped_name and normalize_column_name(mapped_name) != key:
         if not (time_name := mapped_name.partition("+")[2]):
             return None
@@ -141,7 +159,7 @@ def _find_time_columns(
     is_time = bool(re.search("time|tm$", key))
     pairs = [pair[::-1] if is_time else pair for pair in _NAME_PAIRS]
     candidates = [new.join(key.rsplit(old, 1)) for old, new in pairs]
-    if is_time or key in _DATE_KEYS:
+    if name == EVENT_TIME_COLUMN and (is_time or key in _DATE_KEYS):
         candidates += _DATE_KEYS if is_time else _TIME_KEYS
     if not mapped_name and key in _TRANSACTION_KEYS and key.endswith("time"):
         candidates += _TIMESTAMP_KEYS
@@ -153,13 +171,13 @@ def _find_time_columns(
     return None
 
 
-def _join_column(chunk: TableChunk, index: int, options: ReadOptions) -> TableChunk:
-    if (indexes := _find_time_columns(chunk.header, index, options)) is None:
+def _join_column(name: str, chunk: TableChunk, index: int, options: ReadOptions) -> TableChunk:
+    if (indexes := _find_time_columns(name, chunk.header, index, options)) is None:
         return chunk
     date_index, time_index = indexes
     date_key, time_key = (normalize_column_name(chunk.header[i]) for i in indexes)
     dates, times = chunk.cells[date_index], chunk.cells[time_index]
-    mapped_name = options.column_mapping.get(EVENT_TIME_COLUMN, EVENT_TIME_COLUMN)
+    mapped_name = options.column_mapping.get(name, name)
     is_named = normalize_column_name(mapped_name) == normalize_column_name(chunk.header[index])
     has_date = np.array(pc.match_substring_regex(times, _DATED_PATTERN))
     if has_date.any() and not (is_named and index == time_index):
@@ -185,13 +203,13 @@ def _join_column(chunk: TableChunk, index: int, options: ReadOptions) -> TableCh
         )
     if (rows := has_clock & ~has_date).any():
         is_conflict[rows] = find_clock_conflicts(dates.filter(rows), clocks.filter(rows), options)
-    check_conflicts(EVENT_TIME_COLUMN, chunk, indexes, is_conflict)
+    check_conflicts(name, chunk, indexes, is_conflict)
     is_time_used = has_date & (~has_clock | (index == time_index))
     cells = pc.if_else(is_time_used, times, pc.coalesce(joined_cells, dates))
     return replace(
         chunk,
         cells=chunk.cells.set_column(index, chunk.header[index], cells),
-        joined_index=date_index if index == time_index else time_index,
+        joined_indexes=chunk.joined_indexes | {name: date_index + time_index - index},
     )
 
 

@@ -79,8 +79,12 @@ _ORDERED_DATE_FORMATS: dict[DateOrder, tuple[str, ...]] = {
 _NAMED_MONTH_PATTERN = r"^\D*\d\d\W*[a-z]{3,9}\W*\d\d$"
 
 
-class UndeclaredTimeError(ValueError):
+class AmbiguousTimeError(ValueError):
     """The time can be read only with an option that was not given."""
+
+
+class UndeclaredTimeError(AmbiguousTimeError):
+    """That option is the zone or the date order, so the whole file is refused."""
 
 
 class ParsedTimes(NamedTuple):
@@ -134,8 +138,13 @@ def may_start_with_year(cells: pa.Array) -> bool:
     return bool(distances_s) and bool(np.less(*np.max(distances_s, axis=0)))
 
 
-def parse_times(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None) -> ParsedTimes:
-    """Parse a text column. Python code runs once per distinct hour, and Arrow does the rest."""
+def parse_times(
+    cells: pa.Array, zone: tzinfo | None, order: DateOrder | None, date_zone: tzinfo | None = None
+) -> ParsedTimes:
+    """Parse a text column. Without `zone`, a date alone is in `date_zone`.
+
+    Python code runs once per distinct hour, and Arrow does the rest.
+    """
     cells = normalize_time_cells(cells)
     is_unix_time = pc.match_substring_regex(cells, _UNIX_TIME_PATTERN)
     parts = _split_times(pc.if_else(is_unix_time, "", cells))
@@ -145,7 +154,7 @@ def parse_times(cells: pa.Array, zone: tzinfo | None, order: DateOrder | None) -
     for index, text in enumerate(hours.dictionary.to_pylist()):
         try:
             if text.strip() not in MISSING_WORDS:
-                starts[index] = _parse_hour(text, zone, order)
+                starts[index] = _parse_hour(text, zone, order, date_zone)
         except ValueError as error:
             hour_errors[index] = error
     hour_indexes = hours.indices.to_numpy()
@@ -227,7 +236,9 @@ def _parse_floats(cells: pa.Array) -> Float64Array:
     return np.asarray(text.cast(pa.float64()))
 
 
-def _parse_hour(text: str, zone: tzinfo | None, order: DateOrder | None) -> tuple[float, float]:
+def _parse_hour(
+    text: str, zone: tzinfo | None, order: DateOrder | None, date_zone: tzinfo | None
+) -> tuple[float, float]:
     """Return the start of the hour and 0, or for a date alone its start and length.
 
     An hour that occurs twice when daylight saving ends is its first occurrence. One that is
@@ -238,7 +249,7 @@ def _parse_hour(text: str, zone: tzinfo | None, order: DateOrder | None) -> tupl
     meridiem, zone_text = _SUFFIX_PATTERN.fullmatch(suffix).groups()  # type: ignore[union-attr]
     if zone_text and (stated_zone := _parse_offset(zone_text) or _find_zone(zone_text)):
         zone, zone_text = stated_zone, ""
-    if zone is None:
+    if (zone := zone or (None if hour_text else date_zone)) is None:
         raise UndeclaredTimeError(
             "the time has no UTC offset; pass --time-zone, such as --time-zone America/Chicago"
         )
@@ -270,11 +281,13 @@ def _find_zone(text: str) -> tzinfo | None:
 
 def _parse_date(text: str, order: DateOrder | None) -> datetime:
     if re.fullmatch(r"\d{12}", text):
-        raise ValueError("ambiguous digits; pass their layout, such as --time-digits YYMMDDhhmmss")
+        raise AmbiguousTimeError(
+            "ambiguous digits; pass their layout, such as --time-digits YYMMDDhhmmss"
+        )
     if re.fullmatch(r".*\d[-/. ]\w+[-/. ]\d+ \d{1,4}|\d{6,8} \d{1,4}", text):
-        raise ValueError("ambiguous time of day; pass --time-digits hhmm or hhmmss")
+        raise AmbiguousTimeError("ambiguous time of day; pass --time-digits hhmm or hhmmss")
     if re.search(r" 0[.,]\d\d?\?", text):
-        raise ValueError(
+        raise AmbiguousTimeError(
             "ambiguous time of day; pass --time-digits days for a fraction of a day, or hhmm"
         )
     readings = _list_date_readings(text)

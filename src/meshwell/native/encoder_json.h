@@ -104,7 +104,7 @@ INLINE int has_name(const Column *column, const char *name, Py_ssize_t length) {
 }
 
 /* Reads `"name":` and sets `index`, whose previous value is the first guess. */
-INLINE const char *read_key(JsonScan *scan, const char *start, Py_ssize_t *index) {
+INLINE const char *read_key(JsonScan *scan, const char *start, Py_ssize_t *index, int is_column) {
     Conversion *conversion = &scan->conversion;
     if (*index >= 0 && *start == '"') {
         const Column *guess = conversion->columns[*index];
@@ -116,7 +116,7 @@ INLINE const char *read_key(JsonScan *scan, const char *start, Py_ssize_t *index
     if (!end) return NULL;
     *index = conversion->column_count - 1;
     while (*index != UNUSED_COLUMN && !has_name(conversion->columns[*index], start + 1, end - start - 2)) --*index;
-    if (has_escape) {
+    if (has_escape || (is_column && *index == UNUSED_COLUMN)) { /* `find_column` may refuse an unused column. */
         PyObject *result = PyObject_CallFunction(scan->find_column, "y#", start, end - start);
         if (!result) return NULL;
         *index = Py_MAX(UNUSED_COLUMN, Py_MIN(PyLong_AsSsize_t(result), conversion->column_count - 1));
@@ -143,7 +143,7 @@ static const char *read_row(JsonScan *scan, const char *start, Py_ssize_t *key_i
     for (int key_count = 0; cursor == start || *cursor == ','; cursor = skip_space(cursor)) {
         if (key_count == MAX_COLUMN_COUNT) return raise_limit_error("more than %d columns", MAX_COLUMN_COUNT);
         if (key_count == scan->key_count) key_indexes[scan->key_count++] = UNUSED_COLUMN;
-        if (!(cursor = read_key(scan, skip_space(cursor + 1), &key_indexes[key_count]))) return NULL;
+        if (!(cursor = read_key(scan, skip_space(cursor + 1), &key_indexes[key_count], 0))) return NULL;
         Py_ssize_t index = key_indexes[key_count++];
         if (index != UNUSED_COLUMN) {
             if (scan->value_counts[index] > row) {
@@ -218,7 +218,7 @@ static const char *read_columns(JsonScan *scan, const char *cursor) {
         int is_array = 1;
         if (scan->column_index == BETWEEN_COLUMNS) {
             if (scan->key_count++ == MAX_COLUMN_COUNT) return raise_limit_error("more than %d columns", MAX_COLUMN_COUNT);
-            if (!(cursor = read_key(scan, skip_space(cursor + 1), &scan->column_index))) return NULL;
+            if (!(cursor = read_key(scan, skip_space(cursor + 1), &scan->column_index, 1))) return NULL;
             is_array = *cursor == '[';
             if (scan->column_index != UNUSED_COLUMN && (!is_array || scan->value_counts[scan->column_index] >= 0)) {
                 PyErr_Format(PyExc_ValueError, "column '%s' %s", scan->conversion.columns[scan->column_index]->name,

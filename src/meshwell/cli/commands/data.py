@@ -72,8 +72,10 @@ def check_file(
     """
     spec, spec_source = _load_spec(config_path, features_path)
     if is_present(config_path) and not features_path:
+        config = load_member_config(config_path)
+        ignored_columns = (*read_options.ignored_columns, *config.unused_keys)
         read_options = replace(
-            read_options, local_columns=load_member_config(config_path).local_columns
+            read_options, local_columns=config.local_columns, ignored_columns=ignored_columns
         )
     with open_file_reader(input_path, spec, read_options, kind) as reader:
         profile = profile_file(reader)

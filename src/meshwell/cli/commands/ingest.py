@@ -13,7 +13,8 @@ from rich.progress import Progress
 from meshwell.cli.client_options import get_api_url, pass_client
 from meshwell.cli.options import FILE_PATH, check_output_path
 from meshwell.cli.read_options import add_read_options, input_argument, kind_option
-from meshwell.client import Client
+from meshwell.client import ApiError, Client
+from meshwell.config import load_member_config
 from meshwell.features import ID_COLUMN, RowKind
 from meshwell.features.batch import IMPORTER_PRODUCER_ID, RESEND_PRODUCER_PREFIX
 from meshwell.importer import ReadOptions, open_file_reader
@@ -84,7 +85,7 @@ def command(
         raise click.UsageError("--local-only and --unfence exclude each other.")
     client.create_producer(IMPORTER_PRODUCER_ID, CONNECT_TIMEOUT_S)  # Waits for the learner.
     spec = client.get_features()
-    read_options = replace(read_options, local_columns=tuple(client.get_local_columns().items()))
+    read_options = _add_member_options(read_options, client)
     console = Console(stderr=True)
     with ExitStack() as stack:
         client_logger = logging.getLogger("meshwell.client")
@@ -112,7 +113,7 @@ def command(
         )
         summary = ingest.send_rows(show_progress)
     click.echo(
-        f"Ingested {summary.new_row_count} rows, skipped {summary.duplicate_row_count} "
+        f"Ingested {summary.new_row_count} rows, skipped {summary.skipped_row_count} "
         f"already ingested, rejected {summary.rejected_row_count}."
     )
     if summary.rejected_row_count and rejects_path:
@@ -121,16 +122,40 @@ def command(
         click.echo(note)
     has_local_values = reader.column_indexes.keys() & dict(read_options.local_columns)
     is_resent = (producer_id or "").startswith(RESEND_PRODUCER_PREFIX)
-    if summary.duplicate_row_count and has_local_values and not is_resent:
+    if summary.skipped_row_count and has_local_values and not is_resent:
         click.echo(
             "Rows that were already ingested keep their first card_id and local columns. To add or "
             f"replace those, resend whole periods with --producer-id {RESEND_PRODUCER_PREFIX}NAME."
+        )
+    if summary.sent_label_count:
+        click.echo(
+            f"{summary.sent_label_count} labels were ingested from these same rows before, so any "
+            "later corrections stand. To state them again, pass a --producer-id."
         )
     if summary.unmatched_row_count:
         click.echo(summary.describe_unmatched())
     click.echo(summary.describe_sharing(reader, local_only, unfence))
     if summary.changed_row_count:
         raise click.ClickException(summary.describe_changes())
+    if summary.refused_row_count:
+        raise click.ClickException(summary.describe_refusals())
+
+
+def _add_member_options(options: ReadOptions, client: Client) -> ReadOptions:
+    try:
+        local_columns = tuple(client.get_local_columns().items())
+    except ApiError as error:
+        if error.status != 404:
+            raise
+        raise click.ClickException(
+            "the learner runs an earlier release than this command; restart it with this release "
+            "first. Nothing was sent."
+        ) from None
+    ignored_columns = tuple(options.ignored_columns)
+    if get_api_url() is None:
+        config_path = click.get_current_context().params["config_path"]
+        ignored_columns += load_member_config(config_path).unused_keys
+    return replace(options, local_columns=local_columns, ignored_columns=ignored_columns)
 
 
 def _get_history_path() -> Path:

@@ -1,0 +1,20 @@
+"""Overlapping exports without ids, which are joined into one file."""
+
+import pytest
+
+from meshwell.importer.cursor import ResumeError
+from tests.features.samples import format_csv
+
+
+@pytest.mark.parametrize("is_appended", [False, True])
+@pytest.mark.parametrize("overlap_count", [39, 2_000])
+def test_overlap_within_one_file_is_refused(driver, is_appended, overlap_count):
+    first_text = format_csv(driver.rows[:4_000])
+    if is_appended:
+        driver.ingest_text(first_text)
+    text = first_text + format_csv(driver.rows[4_000 - overlap_count :])
+    with pytest.raises(ResumeError, match=r"repeat earlier rows of this file.*--allow-overlap"):
+        driver.ingest_text(text)
+    assert driver.count_transactions() <= 4_000
+    driver.ingest_text(text, "--allow-overlap")
+    assert driver.count_transactions() == len(driver.rows) + overlap_count
