@@ -33,7 +33,7 @@ from contextlib import closing
 from pathlib import Path
 
 from confluent_kafka import (
-    OFFSET_BEGINNING,
+    OFFSET_INVALID,
     Consumer,
     KafkaError,
     KafkaException,
@@ -94,16 +94,15 @@ def create_anchor(message: Message) -> str:
 
 
 def check_anchors(
-    probe: Consumer, anchors: dict[PartitionKey, str], timeout_s: float, offset: int | None = None
+    probe: Consumer, anchors: dict[PartitionKey, str], timeout_s: float, is_first: bool = False
 ) -> dict[PartitionKey, bool]:
     """Return whether each anchor's message exists, for the partitions that answer in time.
 
-    With `offset`, it must be the first message from there on.
+    With `is_first`, it must also be the partition's first message.
     """
     results, deadline_s = {}, time.monotonic() + timeout_s
-    probe.assign(
-        [TopicPartition(*key, offset or int(item.split(":")[0])) for key, item in anchors.items()]
-    )
+    offsets = {key: 0 if is_first else int(item.split(":")[0]) for key, item in anchors.items()}
+    probe.assign([TopicPartition(*key, offset) for key, offset in offsets.items()])
     while len(results) < len(anchors) and time.monotonic() < deadline_s:
         if (message := probe.poll(POLL_TIMEOUT_S)) is None:
             continue
@@ -172,7 +171,7 @@ class Feed:
         """Return False if the client may have waited at the offset of an earlier topic."""
         new = {key: create_anchor(x) for key, x in messages.items() if key not in self._anchors}
         first = {key: x for key, x in new.items() if self._start_offsets.get(key, -1) < 0}
-        results = first and check_anchors(self._probe, first, REQUEST_TIMEOUT_S, OFFSET_BEGINNING)
+        results = first and check_anchors(self._probe, first, REQUEST_TIMEOUT_S, True)
         self._anchors |= new
         return all(map(results.get, first))
 
@@ -199,7 +198,7 @@ class Feed:
         self._start_offsets, self._refusal_times_s, starts = offsets, {}, []
         for item in consumer.committed(partitions, REQUEST_TIMEOUT_S) if partitions else []:
             offset = min(item.offset, offsets[item.topic, item.partition])
-            offset = offset if offset >= 0 else OFFSET_BEGINNING  # Negative: either has none.
+            offset = max(offset, 0)  # OFFSET_BEGINNING may be cached from an earlier topic.
             starts.append(TopicPartition(item.topic, item.partition, offset))
         consumer.assign(starts)
 
@@ -216,13 +215,13 @@ class Feed:
                 earlier_id = f"kafka-{name}-{key[1]}"
                 cursor = cursor or self._client.create_producer(earlier_id).cursor or ""
             offset, _, anchor = cursor.partition(" ")
-            offsets[key] = int(offset or OFFSET_BEGINNING)
+            offsets[key] = int(offset or OFFSET_INVALID)
             if anchor:
                 self._anchors[key] = anchor
         # A partition that does not answer keeps its anchor, for `_check_positions`.
         for key, exists in check_anchors(self._probe, self._anchors, REQUEST_TIMEOUT_S).items():
             if not exists:
-                offsets[key] = OFFSET_BEGINNING
+                offsets[key] = OFFSET_INVALID
                 del self._anchors[key]
         return offsets
 

@@ -8,7 +8,8 @@ Found by an independent tester.
   showed the restore: 110 of 210 messages arrived.
 
 **Fix.** In a partition that starts at its beginning, the first message becomes the anchor only if a second reader also gets it first. A comparison with the
-low watermark would not do: markers of transactions and compaction leave gaps. A new producer id sends an empty batch *before* it reads the earlier
+low watermark would not do: markers of transactions and compaction leave gaps. Both readers start at offset 0: librdkafka resolves `OFFSET_BEGINNING` from its last fetch, which made the first version
+of this fix pass the simulation and fail on the mock broker. A new producer id sends an empty batch *before* it reads the earlier
 cursor, so any later restore shows in its sequence.
 
 **Test.** `tests/client/test_kafka_cursors.py`: 600 seeded histories of retention, recreated topics, restores and crashes on a simulated broker.

@@ -7,7 +7,7 @@ import random
 from types import SimpleNamespace
 
 import pytest
-from confluent_kafka import OFFSET_INVALID, KafkaError, TopicPartition
+from confluent_kafka import OFFSET_BEGINNING, OFFSET_INVALID, KafkaError, TopicPartition
 
 from meshwell.client import Client, RowKind
 from tests.client.fake_learner import FakeLearner
@@ -46,13 +46,15 @@ class Consumer:
     """Like librdkafka, it keeps its offset unless the partition's range excludes that."""
 
     def __init__(self, partition, run_events=None):
-        self._partition, self._run_events = partition, run_events
+        self._partition, self._run_events, self._cached_start_offset = partition, run_events, 0
 
     def subscribe(self, _, on_assign):
         on_assign(self, self.assignment())
 
     def assign(self, items):
         self._offset = items[0].offset if items else None
+        if self._offset == OFFSET_BEGINNING:
+            self._offset = self._cached_start_offset
 
     def consume(self, *_):
         self._run_events()
@@ -64,8 +66,9 @@ class Consumer:
 
     def _fetch_messages(self, count):
         messages, end_offset = self._partition.messages, self._partition.end_offset
-        if not 0 <= self._offset <= end_offset:
-            self._offset = messages[0].offset() if messages else end_offset
+        self._cached_start_offset = messages[0].offset() if messages else end_offset
+        if not self._cached_start_offset <= self._offset <= end_offset:
+            self._offset = self._cached_start_offset
         messages = [message for message in messages if message.offset() >= self._offset][:count]
         self._offset = messages[-1].offset() + 1 if messages else self._offset
         return messages
