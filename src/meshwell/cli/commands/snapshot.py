@@ -71,6 +71,11 @@ def export_snapshot(
                 isinstance(error, ApiError) and error.status in RETRYABLE_STATUSES
             )
             if interval_s is None or not (is_transient or has_exported):
+                if isinstance(error, ApiError) and error.status == 400:
+                    raise click.ClickException(
+                        f"{error}. If the learner runs an earlier release than this command, "
+                        "restart it with this release first."
+                    ) from None
                 raise
             click.echo(f"Keeping {output_path}: {error}", err=True)
         else:
