@@ -12,6 +12,8 @@
 | 25 reports above a wider second header were dropped as titles. | The line with the most names was the header. | An earlier line with two names and a row below it makes that a second header. |
 | `txn:2,,` was skipped as a footer. | Any lone text with `:`, `#` or a space was one. | In an id column, one word, or a word and a number, is an id. |
 | 10,000 rows without ids counted twice in an appended export. | Matches with the file's own producer were skipped. | `_check_repetition` refuses them, also within one run. |
+| In JSON Lines, an omitted `hour` was derived or missing, depending on other rows. | It was derived until the key first occurred. | Such a file is refused. |
+| A CSV body from `curl --data` got 200 with no rows. | Without line breaks, the rows were part of the header. | A header with numbers and no line break is refused. |
 
 No outcome is interpreted: an issuer that won a chargeback had a fraud, and a merchant that won had none. The API does not
 refuse a key such as `status`, which would stop feeds that follow the manual.

@@ -118,3 +118,9 @@ def test_id_without_a_report_time_is_no_footer(read_reports, id_text):
     with pytest.raises(InvalidInputError, match="reported_at"):
         encode_reports(text, "text/csv")
     assert read_reports(text.replace(id_text, "Exported by the dispute system")).row_count == 1
+
+
+def test_body_that_lost_its_line_breaks_is_refused():
+    text = format_csv([{"reason": "lost"} | REPORT | {"note": "x"}] * 2)
+    with pytest.raises(InvalidInputError, match="--data-binary"):
+        encode_reports("".join(text.splitlines()), "text/csv")

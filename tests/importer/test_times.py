@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 from meshwell.features import BENCHMARK_FEATURES, FeatureSpec, InvalidInputError, RowEncoder
 from meshwell.importer import ReadOptions, read_file
 from meshwell.importer.times import parse_time_zone, parse_times
-from tests.features.samples import ROW, format_csv
+from tests.features.samples import ROW, format_csv, format_json_lines
 from tests.importer.support import read_batch
 
 CHICAGO = ZoneInfo("America/Chicago")
@@ -182,3 +182,13 @@ def test_absent_hour_column_is_derived_from_the_time(text, zone, expected_hour, 
 def test_date_and_time_columns_are_joined(date, time, write_input):
     path = write_input(format_csv([ROW | {"txn_id": 1, "Txn Time": time, "Txn Date": date}]))
     assert read_batch(path, time_zone=CHICAGO).event_times[0] == EXPECTED_TIME
+
+
+@pytest.mark.parametrize("row_index", [0, 1, -1])
+def test_no_row_decides_whether_the_hour_of_another_is_derived(row_index, write_input):
+    fields = tuple(field for field in BENCHMARK_FEATURES.fields if field.name == "hour")
+    spec = FeatureSpec("is_fraud", fields, version=2)
+    rows = [{"event_time": 1768360500, "is_fraud": 0}] * 100_000  # several chunks
+    rows[row_index] = rows[row_index] | {"hour": 3}
+    with pytest.raises(InvalidInputError, match="has a time but no 'hour'"):
+        read_file(write_input(format_json_lines(rows)), spec, ReadOptions())

@@ -198,6 +198,11 @@ def _encode_records(
 ) -> Generator[None, None, PackedBatch]:
     header, offset = yield from _find_header(schema, body)
     header_record, offset = _encoder.read_csv_record(body, offset, header.delimiter)
+    if header.number_count and b"\n" not in body and b"\r" not in body:
+        raise InvalidInputError(
+            "the CSV body has values in its header, and no line break; with curl, pass "
+            "--data-binary instead of --data"
+        )
     checker = _RecordChecker(schema, body, header, len(header_record), is_padded)
     checker.is_data_record(0, offset, _encoder.read_csv_record(body, offset, header.delimiter)[0])
     decimal_mark = declared_mark or (

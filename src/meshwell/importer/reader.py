@@ -87,6 +87,7 @@ class FileReader:
             self.rules, options.decimal_mark or table.decimal_mark, table.delimiter
         )
         self._is_time_ignored = False
+        self._hourless_line_numbers: dict[str, int] = {}  # Other rows would decide their hour.
         self._has_24_hour_clock = dict.fromkeys(self.rules, False)
         self.blank_names = [x for x in spec.column_names if options.column_mapping.get(x) == ""]
         self._check_kind()
@@ -297,6 +298,18 @@ class FileReader:
         unread_keys = self._get_unread_columns(source).keys() - list_standard_keys(self.spec)
         label_key = keys.get(self.spec.label_column) if self.kind is RowKind.LABELLED else None
         check_omitted_keys(source, required_keys, unread_keys, label_key)
+        time_key = keys.get(EVENT_TIME_COLUMN)
+        for name, key in keys.items():
+            if self.rules[name].format != "hour":
+                continue
+            for row_keys, line_number in source.key_lists.items():
+                if time_key in row_keys and (key == time_key or key not in row_keys):
+                    self._hourless_line_numbers.setdefault(name, line_number)
+            if key != time_key and name in self._hourless_line_numbers:
+                raise InvalidInputError(
+                    f"line {self._hourless_line_numbers[name]} has a time but no {name!r}, which "
+                    f"other rows have; write it in every row, if need be as null, or in none"
+                )
 
     def _check_qualifiers(
         self, source: TableChunk, converted: dict[str, ConvertedColumn], is_valid: NDArray[np.bool_]
