@@ -154,3 +154,20 @@ def test_stop_stores_no_waiting_row_in_the_checkpoint(tmp_path, monkeypatch):
     assert not any(len(buffer.unpack_rows()) for buffer in state.buffers.values())
     network.run_rounds(650)
     assert (list_shared_ids(network), count_lost_rows(network)) == (ids, (0, 0))
+
+
+@pytest.mark.parametrize("error_s", [-5, -3_600])
+@pytest.mark.parametrize("round_count", [0, 20, 60])
+def test_backward_step_during_a_wait_or_its_catch_up_skips_no_row(tmp_path, round_count, error_s):
+    network, ids = start_network(tmp_path, 40)
+    network.learners[0].is_suspended = True
+    network.run_rounds(100)
+    network.learners[0].is_suspended = round_count == 0
+    network.run_rounds(round_count)
+    network.wall_errors_s[0] = error_s
+    network.run_rounds(25)
+    network.wall_errors_s[0] = 0
+    network.run_rounds(25)
+    network.learners[0].is_suspended = False
+    network.run_rounds(250)
+    assert list_shared_ids(network) == ids

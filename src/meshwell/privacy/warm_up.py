@@ -171,17 +171,17 @@ class WarmUp:
         row_start_s = self._select_row_start_s(now)
         row_s = max(row_start_s, self._row_s * self._is_over)
         self._blocked_duration_s = (self._blocked_duration_s + self._elapsed_s) * self.is_blocked
+        self._latest_s = max(self._latest_s, now.time_s)
         if reserved_s is not None and (self._is_over or now.time_s >= end_s):
             self._is_over = True
-            lag_s = now.time_s - row_s
-            row_s = max(self._row_s, min(self._row_s + self._select_step_s(now, lag_s), reserved_s))
-            row_s = max(row_s, row_start_s, now.time_s - self._max_lag_s)
+            lag_s = self._latest_s - row_s  # A backward step of a clock does not end a lag.
+            row_s = min(self._row_s + self._select_step_s(now, lag_s), reserved_s, now.time_s)
+            row_s = max(row_s, self._row_s, row_start_s, now.time_s - self._max_lag_s)
             # Rows also wait for the reservation while ledger writes fail, and for a late round.
             self.is_lagging |= self.is_blocked or reserved_s < now.time_s
             self.is_lagging |= lag_s > self._cycle_s + now.tolerance_s / 2
-            self.is_lagging &= row_s < now.time_s
-            self._deferred_lag_s = min(self._deferred_lag_s, max(0.0, now.time_s - row_s))
-        self._latest_s = max(self._latest_s, now.time_s)
+            self.is_lagging &= row_s < self._latest_s
+            self._deferred_lag_s = min(self._deferred_lag_s, max(0.0, self._latest_s - row_s))
         self._row_s = min(row_s, self._latest_s) if self.is_lagging else self._latest_s
         start_s = max(self._subtract_idle_duration(now), self._earlier_end_s)
         start_s = self._stop_s if self._is_quick(now) else start_s
@@ -231,6 +231,7 @@ class WarmUp:
         held_times_s, self._held_times_s = self._held_times_s, None
         if held_times_s and self._hold_monotonic_s > self._start_monotonic_s + self._uptime_s:
             (self._stop_s, self._stop_row_s), self._idle_start_s = held_times_s
+            self._earlier_end_s = max(self._earlier_end_s, self._latest_s)
             self._idle_duration_s = self._held_uptime_s = 0.0
             self._is_over = self._is_start_logged = False
 
