@@ -7,7 +7,7 @@ the clocks and the settings.
 
 import math
 from collections.abc import Callable, Sequence
-from itertools import compress, repeat
+from itertools import chain, compress, repeat
 from typing import NamedTuple
 
 import msgspec
@@ -422,7 +422,7 @@ class ReportJoin:
         return JoinState(self._store_start_s, store, reports, transactions, counts), obsolete_ids
 
     def _list_waiting_reports(self) -> list[Report]:
-        return [report for reports in self._waiting.values() for report in reports.values()]
+        return list(chain.from_iterable(map(dict.values, self._waiting.values())))
 
     def _release_reports(self, id_hashes: list[int], stored_rows: Rows) -> list[int]:
         """Return the indexes of the rows that reports wait for."""

@@ -2,13 +2,14 @@
 
 Entries are sorted by key, and fill whole blocks but the last. A block is its keys, then its
 payloads, little-endian. A summary follows, which stays in memory: a filter, then each block's
-first key. A small segment's summary is not stored, but computed at the start. The filter only saves
-reads: a match is checked on disk, so no result depends on it.
+first key. A small segment's summary is not stored, but computed after a start. The filter only
+saves reads: a match is checked on disk, so no result depends on it.
 
 The blocks are stored in `stripes`, so entries are lost only if two files of a segment are damaged.
 """
 
 import math
+import threading
 from bisect import bisect_right
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from typing import NamedTuple
@@ -80,6 +81,10 @@ class KeySegmentLayout(msgspec.Struct, array_like=True):
     def count_stored_summary_bytes(self) -> int:
         return self.count_summary_bytes() if self.is_summary_stored else 0
 
+    def count_loaded_bytes(self) -> int:
+        """Return how much `load_summary` reads."""
+        return self.count_stored_summary_bytes() or BLOCK_BYTES * self.count_entry_blocks()
+
     def count_blocks(self) -> int:
         summary_block_count = math.ceil(self.count_stored_summary_bytes() / BLOCK_BYTES)
         return self.count_entry_blocks() + summary_block_count
@@ -136,12 +141,19 @@ class KeySegment:
         self.parts, self._entry_block_count = layout.list_shapes(), layout.count_entry_blocks()
         size = layout.count_summary_bytes() + 8 * math.ceil(max_entry_count / BLOCK_CAPACITY)
         self._summary = allocate_filter_memory(size + BLOCK_BYTES)
-        self._is_filter_complete = True
+        self._is_filter_complete, self._is_loaded, self._load_lock = True, False, threading.Lock()
         self.filter = self._summary[: layout.filter_bytes]
         self.column_count = layout.ribbon_column_count
         self._first_keys = self._summary[layout.filter_bytes : size].cast("Q")
 
     def load_summary(self) -> None:
+        """Blocks, unless an earlier call has succeeded. Any thread may call it."""
+        with self._load_lock:
+            if not self._is_loaded:
+                self._read_summary()
+                self._is_loaded = True
+
+    def _read_summary(self) -> None:
         """Read the summary in order. Compute it from the entries if it is damaged."""
         if not self.layout.is_summary_stored:
             self._compute_summary()

@@ -33,6 +33,7 @@ from meshwell.storage.segments import SegmentDirectory, SegmentTask
 
 STEPS_PER_TASK = 16  # of a merge, which can take minutes and must not delay a flush
 MERGE_RETRY_FLUSH_COUNT = 64  # until a merge as large as a failed one is tried again
+MAX_START_BYTES = 2**26  # A start reads so much for the summaries itself, and tasks read more.
 MIN_UNION_GROWTH = 8  # segments that a new union filter adds
 
 
@@ -47,9 +48,12 @@ class KeyStore:
         self._directory, self._create_segment_id = directory, create_segment_id
         self.lost_ranges = set(lost_ranges)  # Any thread may add to it.
         self._segments = [KeySegment(directory, item, self.lost_ranges.add) for item in layouts]
-        for segment in self._segments:
-            segment.load_summary()
-        self._union, self._union_sources = UnionFilter(), list[KeySegment]()
+        self._unloaded = self._segments.copy()  # whose summaries may not be in memory yet
+        if sum(layout.count_loaded_bytes() for layout in self.list_layouts()) <= MAX_START_BYTES:
+            while self._unloaded:
+                self._unloaded.pop().load_summary()
+        self._union = UnionFilter()
+        self._union_sources: list[KeySegment] = []  # or the segment whose summary a task loads
         self._lookup = KeyLookup(directory, self._segments, self._union)
         self.obsolete_segment_ids: list[int] = []
         self._merge_sources: list[KeySegment] = []
@@ -58,11 +62,18 @@ class KeyStore:
         # The day and the number of damaged files at which no merge was due for these segments.
         self._idle_state: tuple[int, int] | None = None
 
+    @property
+    def is_loading(self) -> bool:
+        """Whether a lookup would first have to load summaries."""
+        return bool(self._unloaded)
+
     def list_layouts(self) -> list[KeySegmentLayout]:
         return [segment.layout for segment in self._segments]
 
     def create_reader(self) -> Callable[[bytes], dict[int, int]]:
         """Return a blocking function, for any thread, that finds id hashes' values by index."""
+        if self._unloaded:
+            return partial(_load_and_read_values, self._unloaded.copy(), self._lookup)
         return self._lookup.read_values
 
     def find_lost_ids(self, id_hashes: bytes) -> dict[int, int]:
@@ -122,8 +133,10 @@ class KeyStore:
         return partial(self._add_segments, segments)
 
     def create_merge_task(self, day: int) -> SegmentTask | None:
-        """Return the next steps of a merge or a union. Call only while no other task is running."""
-        self._union_sources = []
+        """Return a load, or steps of a merge or union. Call only while no other task is running."""
+        self._union_sources = self._unloaded[:1]
+        if self._unloaded:
+            return partial(self._load_segment, self._unloaded[0])
         if (task := self._merge_task) is not None:
             self._merge_task = None
             return task
@@ -153,6 +166,10 @@ class KeyStore:
             self._replace_segments(expired, [])
             parts = (part for segment in expired for part in segment.parts)
             self._directory.redundant_segment_ids.update(part.segment_id for part in parts)
+
+    def _load_segment(self, segment: KeySegment) -> Callable[[], None]:
+        segment.load_summary()
+        return partial(self._unloaded.remove, segment)
 
     def _select_sources(self, day: int) -> list[KeySegmentLayout]:
         max_count = self._max_merge_entry_count
@@ -201,6 +218,7 @@ class KeyStore:
     def _replace_segments(self, old: list[KeySegment], new: list[KeySegment]) -> None:
         """Readers keep the previous lookup."""
         self._segments = [item for item in self._segments if item not in old] + new
+        self._unloaded[:] = [item for item in self._unloaded if item not in old]
         self._set_union(self._union)
         self.obsolete_segment_ids += [part.segment_id for segment in old for part in segment.parts]
         self._idle_state = None
@@ -218,6 +236,14 @@ class KeyStore:
                 self._merge_task = partial(self._run_merge_steps, steps, merged)
 
         return apply_result
+
+
+def _load_and_read_values(
+    segments: Sequence[KeySegment], lookup: KeyLookup, id_hashes: bytes
+) -> dict[int, int]:
+    for segment in segments:
+        segment.load_summary()
+    return lookup.read_values(id_hashes)
 
 
 def _write_by_day(segments: Sequence[KeySegment], entries: Iterable[Entries]) -> None:
