@@ -140,6 +140,9 @@ class Replica:
                 self._error = ""
             except (MeshwellError, OSError) as error:
                 self._error = str(error)
+            except Exception as error:  # The replica would keep its model, and show no error.
+                self._error = f"unexpected {type(error).__name__}; see the replica's log"
+                self._log.write_exception("callback_failed", error)
             if self._error and self._error != previous_error:
                 self._log.write_event("warning", "update_failed", cause=self._error)
             time.sleep(POLL_INTERVAL_S)

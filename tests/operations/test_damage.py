@@ -50,7 +50,7 @@ def test_scrubber_repeats(monkeypatch):
     monkeypatch.setattr(scrubber, "FIRST_SCRUB_DELAY_S", 0)
     monkeypatch.setattr(scrubber, "SCRUB_INTERVAL_S", 0.01)
     scrubs = threading.Semaphore(0)
-    with scrubber.run_scrubber(SimpleNamespace(scrub_segments=scrubs.release)):
+    with scrubber.run_scrubber(SimpleNamespace(scrub_segments=scrubs.release), None):
         assert scrubs.acquire(timeout=60) and scrubs.acquire(timeout=60)
 
 
