@@ -8,6 +8,7 @@
 | A failing `/v1/quality` showed "The learner does not answer". | Both requests shared one handler. | The failure is a warning of its own, and the status still updates. |
 | The refresh cleared a selection. | Every node was replaced each second. | Unchanged nodes stay. |
 | "A verdict needs 30 frauds" stood above a count of 195. | One text covered too few frauds and missing losses. | Each has its own text. |
+| `loss_age_s` was the age of the last arrival, while the losses were those of the last refit. | It read the live time. | Each refit stores its last arrival. The test is in `test_status_advice.py`. |
 | After a pin, "Worse" read as the pinned model's. | The trend covers the scores at arrival. | The trend says so while a model is pinned. |
 | A pause of the process was blamed on the disk or the clock. | It has the same pause reasons. | Their texts name a pause first. The learner does not tell the causes apart. |
 | The warning on unshared rows did not say when it clears. | | It does. |

@@ -8,6 +8,7 @@ import pytest
 
 from meshwell.core import LearnerState, PauseReason
 from meshwell.features import LabelCode
+from meshwell.local_model import LocalModel
 from meshwell.node.status_warnings import list_warnings
 from tests.core.network import Network
 from tests.core.test_ledger_summaries import restore_disk
@@ -131,6 +132,18 @@ def test_restart_under_a_lowered_cap_does_not_change_the_noise_after_the_pause(n
     status = learner.get_status()
     assert status.state is LearnerState.ACTIVE and status.epsilon_spent == expected.epsilon_spent
     assert status.noise_multiplier == pytest.approx(expected.noise_multiplier)
+
+
+def test_age_of_the_losses_is_that_of_the_last_refit(network, monkeypatch):
+    network.send_rows(network.create_rows(range(1, 9)))
+    network.run_rounds(50)
+    learner = network.restart_learner(0)  # which refits
+    monkeypatch.setattr(LocalModel, "create_refit_task", lambda *_: None)
+    network.run_rounds(50)
+    network.send_rows(network.create_rows(range(9, 19)))
+    network.run_rounds(25)
+    learner.compute_parameters(False)  # A score makes the model learn its queued rows.
+    assert learner.get_status().loss_age_s == pytest.approx(25, abs=2)
 
 
 def test_age_of_the_losses_survives_a_restart(network):
