@@ -31,6 +31,7 @@ An untimed row of a `resend-` producer is searched, since its producer says that
 
 **Fix.** It covers reports and retractions, with their own retention. A report that waits for its transaction keeps the declaration.
 Another tester doubled the count with a cumulative dispute file on day 65, without an upgrade. So a report's id is now remembered for the whole horizon.
+If two files of such an id segment are damaged, its range of ids is fenced for that longer time too.
 
 ## With `has_late_reports = false`, an upgrade stopped all reports
 

@@ -162,9 +162,8 @@ are needed. Two runs in which unsampled rows exchange a feature have equal count
 
 ## Open
 
-- A declared resend of rows that had no ids replaces them in the sample, but the estimate of uncounted rows adds them to the counts again.
-- The report of a skipped transaction is shared. The reports that fell due in the same downtime are skipped, so the two errors cancel only over the label delay.
-  Fencing it needs the skipped ranges for 60 days.
+- Which copy stands is still a guess from counts. Storing both needs a second copy in the store, the sample, the exact counts and the card history, and has not been tried.
+- A resent batch reads every segment that is newer than its rows. Searching the days around each row's time first was rejected by reasoning: it misses a copy that replaced the row days later, so labels would bring the old features.
 - A batch of 50,000 unmatched reports holds the event loop for up to 90 ms, and 200,000 waiting ones
   add 20 ms to it per checkpoint. They are Python objects; arrays would fix both.
 - A feed that cannot afford 1 TB could store a hash share of its ids.
