@@ -7,13 +7,13 @@ from functools import partial
 import numpy as np
 import pytest
 
-from meshwell.core import BatchRequest, Outcome
+from meshwell.core import BatchRequest, Outcome, WriteQueue, report_join
 from meshwell.privacy import id_memory
 from meshwell.privacy.id_memory import DAY_S
 from meshwell.storage import LocalFileSystem, StorageError, key_segments, key_store
 from meshwell.storage.segments import SegmentDirectory
 from tests.core.network import Network
-from tests.core.test_report_join import TRANSACTION, count_reports, create_reports
+from tests.core.test_report_join import TRANSACTION, count_reports, create_reports, send_batch
 from tests.core.test_steps import apply_batch, start_network
 from tests.privacy.test_id_memory import add_ids, create_memory, run_tasks, store_ids
 
@@ -108,3 +108,21 @@ def test_each_step_adds_or_removes_few_waiting_reports(tmp_path, monkeypatch, st
     apply_batch(network, network.create_rows(ids, 0, TRANSACTION), step_row_count)
     assert count_reports(network) == (300, 0)
     assert (sum(sizes), max(sizes)) == (600, step_row_count)
+
+
+def test_released_reports_fill_bounded_commits_that_no_batch_overtakes(tmp_path, monkeypatch):
+    monkeypatch.setattr(report_join, "MAX_RELEASED_ID_COUNT", 40, raising=False)
+    network, ids, commits = Network(tmp_path, 2, has_transactions=False), range(1, 101), []
+    network.run_rounds(60)
+    send_batch(network, create_reports(ids, network.now.wall_s))
+    learner, rows = network.learners[0], network.create_rows(ids, 0, TRANSACTION)
+    learner.submit_batch(BatchRequest("first", 0, None, rows), lambda _: None)
+    while write := learner.take_write(WriteQueue.BATCH_LOG):
+        if not commits:
+            request = BatchRequest("second", 0, None, network.create_rows([100]))
+            learner.submit_batch(request, lambda _: None)
+        commits.append([len(item.labels) for item in write.records if hasattr(item, "labels")])
+        network.stores[0].execute_write(write)
+        assert learner.complete_write(write, None, 10**6)
+    assert commits == [[100], [40], [40], [20, 1]]
+    assert count_reports(network) == (100, 0)

@@ -7,7 +7,7 @@ the clocks and the settings.
 
 import math
 from collections.abc import Callable, Sequence
-from itertools import chain, compress, repeat
+from itertools import chain, compress, islice, repeat
 from typing import NamedTuple
 
 import msgspec
@@ -36,6 +36,7 @@ from meshwell.storage.transaction_segments import Rows
 from meshwell.storage.transaction_store import Search, TransactionStore, TransactionStoreState
 
 MAX_WAITING_REPORT_COUNT = 200_000  # Beyond it, batches are refused. No report is evicted.
+MAX_RELEASED_ID_COUNT = 10_000  # of one commit, whose records are made on the event loop
 MISSED_TIME_S = 1.0  # The scheduler fences a report of so old a transaction, even if unfenced.
 # The `instant_index` of a transaction that was unfenced, and of one that was late or fenced.
 RANDOM_INSTANT, NO_INSTANT = 254, 255
@@ -164,6 +165,11 @@ class ReportJoin:
     @property
     def has_released_reports(self) -> bool:
         return bool(self._arrived_transactions)
+
+    @property
+    def is_release_split(self) -> bool:
+        """Whether `list_released_reports` omits some. No batch may overtake those."""
+        return len(self._arrived_transactions) > MAX_RELEASED_ID_COUNT
 
     def advance_time(self, expiry_limit_s: float) -> None:
         """Expire the transactions and reports that arrived a horizon before `expiry_limit_s`."""
@@ -405,7 +411,7 @@ class ReportJoin:
         decide which.
         """
         groups: dict[tuple[bool, str, bool], list[Report]] = {}
-        for id_hash in self._arrived_transactions:
+        for id_hash in islice(self._arrived_transactions, MAX_RELEASED_ID_COUNT):
             for report in self._waiting[id_hash].values():
                 key = report.is_local_only, report.declaration_id, report.is_resent
                 groups.setdefault(key, []).append(report)
