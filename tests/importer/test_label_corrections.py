@@ -61,3 +61,11 @@ def test_labelled_file_is_no_live_feed(driver):
     driver.ingest_text(format_csv(create_rows(driver, 20)))
     with driver.member.create_client() as client:
         assert client.create_producer("other").streamed_period_s is None
+
+
+@pytest.mark.xfail(strict=True, reason="An undated label cannot be told from a correction.")
+def test_export_that_starts_later_keeps_corrections(driver, last_labels):
+    rows = [row | {"is_fraud": 0} for row in create_rows(driver, 30)]
+    for export in rows[:20], [rows[15] | {"is_fraud": 1}], rows[10:]:
+        driver.ingest_text(format_csv(export))
+    assert sum(last_labels.values()) == 1
