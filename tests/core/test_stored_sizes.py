@@ -8,6 +8,8 @@ import numpy as np
 import pytest
 
 from meshwell.core import BatchRequest, Outcome, WriteQueue, report_join
+from meshwell.core.pacing import WritePacer
+from meshwell.local_model import model
 from meshwell.privacy import id_memory
 from meshwell.privacy.id_memory import DAY_S
 from meshwell.storage import LocalFileSystem, StorageError, key_segments, key_store
@@ -126,3 +128,16 @@ def test_released_reports_fill_bounded_commits_that_no_batch_overtakes(tmp_path,
         assert learner.complete_write(write, None, 10**6)
     assert commits == [[100], [40], [40], [20, 1]]
     assert count_reports(network) == (100, 0)
+
+
+def test_only_a_task_merges_new_rows_even_in_an_overload(tmp_path, monkeypatch):
+    monkeypatch.setattr(model, "MAX_NEW_BYTES", 1_000)
+    monkeypatch.setattr(model, "MERGE_BYTES", 1_000)
+    monkeypatch.setattr(WritePacer, "may_refit", False)
+    network = start_network(tmp_path)
+    learner, store, rows = network.learners[0], network.stores[0], network.create_rows(range(2_000))
+    learner.submit_batch(BatchRequest("p", 0, None, rows), lambda _: None)
+    for queue, is_merged in (WriteQueue.BATCH_LOG, False), (WriteQueue.REFITS, True):
+        store.execute_write(write := learner.take_write(queue))
+        assert learner.complete_write(write, None, 10**6)
+        assert (not learner._logged.local_model._new_rows) == is_merged
