@@ -16,6 +16,9 @@ The watermarks now catch up at the rate at which the queue drained: a twentieth 
 A first version made the whole lag gradual after any deferred round. Two seconds of being behind then slowed the 19 s that a wrong clock had left, which `test_wrong_clocks_pause_sharing_only_while_they_last` showed.
 Only the deferred part is gradual now, unless the lag exceeds 45 s.
 
+A second error was found by reading the landed change. A backward step of a clock ended the lag, so its repair skipped the whole backlog. The lag is now measured against the latest time.
+
+The tester's case now stops in 0.4 s, answers again after 1.4 s, and shares all 24 million rows.
 A backlog in a checkpoint of format version 5 still enters, gradually and beside the new rows.
 
 ## A crash without a neighbor

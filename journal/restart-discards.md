@@ -23,6 +23,11 @@ A correction after the noise needs each window's share of old rows, in the check
 
 **Tests.** `test_twenty_quick_restarts_lose_nothing` and `test_crash_after_a_clean_stop_does_not_skip_the_returned_reservation` in `tests/core/test_stalls.py`.
 
+## Discards without a fault
+
+The tester also saw up to 99,000 rows discarded without a recent fault, once at three members together. That was not reproduced: five simulated workloads discarded 8 rows in all, and four real learners none in 7 minutes.
+By reading, two rules can do it, both on purpose: a member whose labels are implausible, and a [refuted intercept](refuted-base-rate.md), which all members see together. They are unchanged, and the manual now names them.
+
 ## Windows that closed under overload
 
 An expected failure showed that windows closed while an overloaded learner refused all sums, so their rows reached no model and no counter. Only the intercepts' windows close now, as without a quorum.

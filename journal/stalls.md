@@ -40,7 +40,10 @@ No rule has both: a stall without a standby looks the same as one with a standby
 
 ## Cost
 
-One more process per learner, without memory of its own. Tools that add up the resident memory of processes count the learner's twice.
+One more process per learner, without memory of its own. It took 77 us per reading on a busy virtual machine, or 0.03 ms per round. Tools that add up the resident memory of processes count the learner's twice.
+
+Four real learners at 1,500 rows/s lost no row and no sum to SIGSTOPs of 3.3, 5 and 30 s, to 20 quick restarts, or to a stop of both processes for 3 s. A stop of both for 8 s counted as a pause.
+The limit applies to the time between two rounds, so a freeze of 3.1 to 3.4 s can exceed it.
 
 **Tests.** `tests/core/test_stalls.py` and `tests/node/test_heartbeat.py`. The simulator gives every second machine a heartbeat.
 

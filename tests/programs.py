@@ -1,8 +1,10 @@
-"""System programs that some tests need."""
+"""System programs that some tests need, and a fault for their processes."""
 
 import os
 import shutil
+from contextlib import contextmanager
 
+import psutil
 import pytest
 
 
@@ -12,3 +14,16 @@ def find_program(name):
     if path is None:
         (pytest.fail if os.environ.get("CI") else pytest.skip)(f"{name} is not installed")
     return path
+
+
+@contextmanager
+def freeze_learner(pid):
+    """Stop a learner and its heartbeat, as when their container is frozen."""
+    processes = [learner := psutil.Process(pid), *learner.children()]
+    for process in processes:
+        process.suspend()
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.resume()

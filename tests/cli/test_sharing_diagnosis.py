@@ -1,7 +1,6 @@
 """The doctor names the reason for which a real learner's rows are not shared."""
 
 import contextlib
-import signal
 import time
 
 import msgspec
@@ -15,6 +14,7 @@ from meshwell.core import LearnerStatus
 from meshwell.features import FeatureSpec, Field, RowKind
 from meshwell.node.status_warnings import list_warnings
 from tests.cli.members import MemberGroup, generate_batch, wait_until
+from tests.programs import freeze_learner
 
 
 def test_late_rows_and_absent_fraud_reports_are_diagnosed(tmp_path):
@@ -23,9 +23,8 @@ def test_late_rows_and_absent_fraud_reports_are_diagnosed(tmp_path):
         update_member_file(alder.config_path, {"share_delay_s": {"labelled": 0, "transactions": 0}})
         wait_until(lambda: alder.get_status()["share_delay_s"]["labelled"] == 0)
         event_times = np.full(50, time.time())
-        alder.process.send_signal(signal.SIGSTOP)  # Rows from a pause get no later instant.
-        time.sleep(4)
-        alder.process.send_signal(signal.SIGCONT)
+        with freeze_learner(alder.process.pid):  # Rows from a pause get no later instant.
+            time.sleep(4)
         schedule_round = alder.get_status()["schedule_round"]
         wait_until(lambda: alder.get_status()["schedule_round"] > schedule_round + 40)
         rows = generate_batch(0) | {"transaction_id": np.arange(50), "event_time": event_times}

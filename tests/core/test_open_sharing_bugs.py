@@ -222,7 +222,7 @@ def test_downtime_of_a_reboot_before_the_first_neighbor_keeps_the_fence(network)
 
 
 @pytest.mark.parametrize(
-    "drift_rate", [0, pytest.param(0.1, marks=mark_open_bug("drift looks like missed time"))]
+    "drift_rate", [0, pytest.param(0.1, marks=mark_open_bug("long drift looks like an image"))]
 )
 def test_slow_clock_during_an_isolation_keeps_the_waiting_rows(network, drift_rate):
     read_clock, start_s = network.read_clock, network.time_s
@@ -238,6 +238,28 @@ def test_slow_clock_during_an_isolation_keeps_the_waiting_rows(network, drift_ra
     cut_links(network, [])
     network.run_rounds(200)
     assert len(network.shared_rows) == 1
+
+
+@mark_open_bug("a crash looks like an image whose original shared these ids with other times")
+def test_late_row_from_before_a_crash_gets_a_later_instant(network):
+    network.run_rounds(300)
+    rows = network.create_rows(range(1, 101), -50)
+    network.restart_learner(0)
+    network.run_rounds(50)
+    assert network.send_rows(rows) == (100, 0, 0, 0)
+
+
+@mark_open_bug("no record shows the admissions just before a crash")
+def test_crash_counts_no_shared_row_as_skipped(tmp_path):
+    """The ledger is renewed once in two cycles."""
+    for round_count in (35, 42):
+        network = Network(tmp_path / str(round_count), 2)
+        network.run_rounds(30)
+        network.send_rows(network.create_rows(range(1, 101), [0.1 * x for x in range(100)]))
+        network.run_rounds(round_count)
+        learner = network.restart_learner(0)
+        network.run_rounds(100)
+        assert len(network.shared_rows) + learner.get_status().skipped_row_count == 100
 
 
 @pytest.mark.parametrize("round_count", [10, 30])

@@ -15,6 +15,7 @@ from meshwell.features import InvalidInputError, RowKind
 from meshwell.importer import ReadOptions, read_file
 from tests.features.samples import SPEC, format_csv, format_json_lines, generate_rows
 from tests.importer.support import format_parquet, run_process
+from tests.programs import freeze_learner
 from tests.waiting import wait_until
 
 
@@ -158,9 +159,8 @@ def test_last_line_counts_the_rows_and_says_what_to_change(driver, cluster):
         row["event_time"] = late_time_s
     for row in rows[2:5]:
         row["event_time"] += 3 * 86_400
-    cluster.pause([0])  # Rows that fall due meanwhile get no later instant.
-    wait_until(lambda: time.time() > late_time_s + 8)  # The share delay is 5 s.
-    cluster.resume([0])
+    with freeze_learner(cluster.get_pid(0)):  # Rows that fall due meanwhile get no later instant.
+        wait_until(lambda: time.time() > late_time_s + 8)  # The share delay is 5 s.
     wait_until(lambda: time.time() > late_time_s + 11)
     driver.ingest_text(format_csv(rows + rows[-1:]))
     assert get_sharing_counts(driver) == (4, 2, 3, 1)
