@@ -2,6 +2,7 @@
 
 import pytest
 
+from meshwell.gossip import clock
 from meshwell_testbed.faults import LinkFault
 from tests.core.network import Network
 from tests.core.test_report_join import (
@@ -63,3 +64,20 @@ def test_minority_shares_again_once_its_downtime_has_passed_again(tmp_path):
     network.send_rows(network.create_rows([1]))
     network.run_rounds(800)  # The watermarks catch up.
     assert network.shared_rows == [(1, 0)]
+
+
+@pytest.mark.parametrize("is_isolated", [False, True])
+def test_forward_step_of_a_running_host_erases_nothing(tmp_path, monkeypatch, is_isolated):
+    monkeypatch.setattr(clock, "MAX_HOLD_S", 30.0)  # after which its schedule follows the step
+    network = Network(tmp_path, 5, has_transactions=False)
+    network.run_rounds(60)
+    network.send_rows(network.create_rows(IDS, 0, TRANSACTION))
+    separate_host(network, [2, 3, 4] * is_isolated)
+    for error_s, round_count in (200 * DAY_S, 600), (0, 300):
+        for slot in HOSTED_SLOTS:
+            network.wall_errors_s[slot] = error_s
+        network.run_rounds(round_count)
+        separate_host(network, [])
+    send_batch(network, create_reports(IDS, network.now.wall_s))
+    assert count_reports(network) == (len(IDS), 0)
+    assert network.send_rows(network.create_rows([1, 4], 0, TRANSACTION)) == (1, 0, 0, 1)

@@ -190,6 +190,7 @@ class RoundClock:
                 return self.schedule_round - round(step_rounds)
         self._confirmed_offset = max(self._confirmed_offset, self._offset)
         self._step_monotonic_s = math.inf
+        self._has_stored_time |= bool(self._neighbors)  # A first process can run for months.
         return self.schedule_round
 
     def compute_deadline_s(self, jitter_fraction: float) -> float:
