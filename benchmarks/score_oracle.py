@@ -11,7 +11,7 @@ and "ridge" is a logistic regression on the same labels, for comparison.
   segment  the level furthest from 1 among new merchants, new cards and the top tenth of the scores
 
 A seed fails if a gain is below 0, a level is over 2 times off, a segment with 30 expected frauds is
-over 3 times off, or the restart changes a base score by 5%. The exit status is then 1.
+over 3 times off, or the restart changes a base score. The exit status is then 1.
 """
 
 import json
@@ -45,7 +45,7 @@ from tests.core.network import GENESIS_TIME_S, Network
 
 END_TIME_S = GENESIS_TIME_S // DAY_S * DAY_S
 BATCH_ROW_COUNT, IDLE_ROUND_COUNT = 10_000, 60
-MAX_LEVEL_FACTOR, MAX_SEGMENT_FACTOR, MAX_RESTART_FACTOR = 2.0, 3.0, 1.05
+MAX_LEVEL_FACTOR, MAX_SEGMENT_FACTOR, MAX_RESTART_FACTOR = 2.0, 3.0, 1.0001
 MIN_SEGMENT_FRAUD_COUNT, MIN_SEGMENT_ROW_COUNT = 30, 100
 
 

@@ -5,7 +5,7 @@
 **Cause.** Any 4 frauds at one merchant in a block counted as a burst, even if the block had its usual count. Removing them lowered the level, or made the newest blocks look as if their labels were missing, which raised it.
 Nothing compared the final weights with unadjusted counts.
 
-**Fix.** A burst needs a block with excess frauds. `level_bounds.py` then keeps the level between the plain rates of the usual period and of the newest rows.
+**Fix.** A burst needs a block with excess frauds, or a merchant with most of all frauds. `level_bounds.py` then keeps the level between the plain rates of the usual period and of the newest rows.
 
 | Change, on 120 histories that are mostly such cards | Failures |
 | --- | --- |
@@ -24,13 +24,16 @@ The lower bound was first the median of five periods. One burst that covered a t
 **Found by** `test_complete_reports_overrule_a_trained_snapshot_that_is_too_high`. The rate could not fall below 95% of a trained snapshot's, however many reports showed that it was 3 times too high.
 
 A member with a third of the alliance's fraud, and one that reports a third of its fraud, send the same rows. [local-late-reports.md](local-late-reports.md) had served the second.
-The floor is now limited by the upper bound above, once frauds are over 30 days old. So a score estimates the probability of *reported* fraud.
+The floor now fades as frauds become over 30 days old. So a score estimates the probability of *reported* fraud.
 
 | With a snapshot at 3 times the rate, 100 histories | Failures | Mean gain |
 | --- | --- | --- |
 | Before | 65 | 0.026 |
 | Now | 3 | 0.346 |
 | No floor at all | 2, but 18 tests of young feeds fail | |
+
+That was measured with the floor limited by the upper bound above. It then pushed the level to that bound, and one history scored 2.0 times its rate.
+Letting it fade entirely moved the mean log level of 300 histories from 0.029 to 0.005, and the mean gain from 0.3691 to 0.3705.
 
 A younger feed keeps the floor, since it cannot have seen its long delays.
 

@@ -260,8 +260,14 @@ def test_snapshot_that_learns_what_the_rows_show_is_not_counted_twice(snapshot):
     assert member.measure_quality().gain_share > expected.gain_share - 0.03
 
 
-def test_small_member_scores_as_after_a_restart_while_the_snapshot_moves():
-    member = Member().send_rows(create_history(3_000))
+STALE_FIT_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a larger member is refitted after a larger change"
+)
+
+
+@pytest.mark.parametrize("row_count", [3_000, pytest.param(30_000, marks=STALE_FIT_MARK)])
+def test_small_member_scores_as_after_a_restart_while_the_snapshot_moves(row_count):
+    member = Member().send_rows(create_history(row_count))
     for share in np.linspace(0.1, 1, 10, dtype=np.float32):
         member.snapshot = PRIOR + share * (TRUTH - PRIOR)
         member.model.advance_rounds(7, member.snapshot)

@@ -52,7 +52,8 @@ def test_order_and_batching_do_not_change_the_scores(kind, row_count):
             model.advance_rounds(8, PRIOR)
             run_due_refit(model)
         results.append(model.compute_current_logits(PRIOR, rows.indexes[:5_000]))
-    assert np.ptp(results, axis=0).max() < MAX_LOGIT_DIFFERENCE
+    is_exact = kind != "without-times"
+    assert np.ptp(results, axis=0).max() < (1e-5 if is_exact else MAX_LOGIT_DIFFERENCE)
 
 
 def test_every_row_changes_the_model_also_after_a_restart():

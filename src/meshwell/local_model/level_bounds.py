@@ -11,11 +11,12 @@ import numpy as np
 
 from meshwell.arrays import Float32Array, Float64Array
 from meshwell.local_model.replay import apply_sigmoid
+from meshwell.local_model.sample import MAX_INDEPENDENT_FRAUD_COUNT
 from meshwell.local_model.training_set import TrainingSet
 
 PERIOD_COUNT = 5
 PRIOR_FRAUD_COUNT = 5.0  # is added to the observed and to the expected frauds of each period
-LOG_TOLERANCE = 0.1
+LOG_TOLERANCE, MIN_CERTAIN_RATE = 0.1, 0.25
 
 
 def compute_bias_bounds(rows: TrainingSet, values: Float32Array) -> tuple[float, float]:
@@ -44,3 +45,29 @@ def compute_bias_bounds(rows: TrainingSet, values: Float32Array) -> tuple[float,
     lowest = min(ordered[:, PERIOD_COUNT // 2 - 1].min(), newest.min())
     highest = max(ordered[:, PERIOD_COUNT // 2].max(), newest.max())
     return float(lowest - LOG_TOLERANCE), float(highest + LOG_TOLERANCE)
+
+
+def raise_certain_values(
+    rows: TrainingSet, values: Float32Array, row_counts: Float32Array, recent_start: int
+) -> None:
+    """Raise each value with a high fraud rate by the exact `row_counts` to that rate.
+
+    A sampled control stands for many rows, so the sample cannot tell such rates apart.
+    """
+    # The frauds of a flood or burst count only for its source.
+    indexes, counts = rows.indexes[rows.is_fraud], rows.counts[rows.is_fraud]
+    is_counted = (indexes == rows.sources[rows.is_fraud, None]) & (indexes > 0)
+    is_counted |= rows.is_ordinary[rows.is_fraud, None]
+    sums = np.bincount(indexes.ravel(), (is_counted * counts[:, None]).ravel(), len(values))
+    rates = sums / (np.maximum(sums, row_counts) + PRIOR_FRAUD_COUNT)
+    for index in np.flatnonzero((sums > MAX_INDEPENDENT_FRAUD_COUNT) & (rates > MIN_CERTAIN_RATE)):
+        recent = recent_start + np.flatnonzero((rows.indexes[recent_start:] == index).any(1))
+        exposures, is_fraud = rows.counts[recent] * rows.maturities[recent], rows.is_fraud[recent]
+        # Legitimate rows after its last fraud may show that the frauds have ended.
+        if (
+            is_fraud.any()
+            and exposures[np.flatnonzero(is_fraud)[-1] :][1:].sum() < PRIOR_FRAUD_COUNT
+        ):
+            rate = min(rates[index], np.average(is_fraud, weights=exposures))
+            logit = np.average(values[rows.indexes[recent]].sum(1), weights=exposures)
+            values[index] += max(0.0, math.log(rate / (1 - rate)) - logit)
