@@ -1,4 +1,4 @@
-"""Predicts the disk and memory that a member's stored rows and ids need at its declared rate."""
+"""Predicts the disk and the peak memory that a learner needs at its declared rate."""
 
 import shutil
 from contextlib import suppress
@@ -8,8 +8,9 @@ from meshwell.config import Alliance, MemberConfig
 from meshwell.config.member import DAY_S
 from meshwell.features import RowKind
 from meshwell.local_features.card_index import HISTORY_DTYPE, MAX_INDEXED_ROW_COUNT
-from meshwell.local_features.model import INDEXED_DAY_COUNT
+from meshwell.local_features.model import INDEXED_DAY_COUNT, MAX_FULLY_INDEXED_ROW_COUNT
 from meshwell.local_features.rows import Layout
+from meshwell.local_features.training import MAX_CONTROL_COUNT
 from meshwell.node.served_models import HISTORY_FILE_NAME
 from meshwell.operations.findings import OK, WARNING, Finding
 from meshwell.privacy.id_retention import IdRetention
@@ -19,6 +20,8 @@ from meshwell.storage.transaction_segments import MAX_DATA_FILE_COUNT, create_tr
 
 # From `benchmarks/id_store.py replay`, per id of the retention period and one more day.
 DISK_BYTES_PER_ID, MEMORY_BYTES_PER_ID = 16.4, 1.42
+# From `benchmarks/card_costs.py`: a learner without card history, and a row of the trees' sample.
+PROCESS_BYTES, BYTES_PER_FITTED_ROW = 1e8, 750
 
 
 def check_disk_forecast(
@@ -41,19 +44,25 @@ def check_disk_forecast(
         row_bytes = create_transaction_dtype(field_count).itemsize * (1 + 1 / MAX_DATA_FILE_COUNT)
         # The horizon ends with a day, and a merge copies up to one more.
         disk_bytes += row_bytes * rate * ((config.dispute_horizon_days + 2) * DAY_S + delay_s)
-    memory_bytes = MEMORY_BYTES_PER_ID * id_count
+    memory_bytes = PROCESS_BYTES + MEMORY_BYTES_PER_ID * id_count
     if status.get("local_features"):
         row_bytes = Layout(b"", config.local_columns[1:], field_count).create_dtype().itemsize
         day_count = max(config.dispute_horizon_days, INDEXED_DAY_COUNT) + 2
-        disk_bytes += row_bytes * (1 + 1 / MAX_DATA_FILE_COUNT) * rate * day_count * DAY_S
-        row_count = min(rate * INDEXED_DAY_COUNT * DAY_S, MAX_INDEXED_ROW_COUNT)
+        stored_count = rate * day_count * DAY_S
+        disk_bytes += row_bytes * (1 + 1 / MAX_DATA_FILE_COUNT) * stored_count
+        memory_bytes += BYTES_PER_FITTED_ROW * min(stored_count, MAX_CONTROL_COUNT)
+        row_count = max(
+            min(rate * INDEXED_DAY_COUNT * DAY_S, MAX_INDEXED_ROW_COUNT),
+            min(stored_count, MAX_FULLY_INDEXED_ROW_COUNT),
+        )
         memory_bytes += 2 * HISTORY_DTYPE.itemsize * row_count  # A fit builds a second copy.
     message = (
-        f"{rate:g} rows/s of kind {kind} will need {disk_bytes / 1e9:.1f} GB of disk and "
-        f"{memory_bytes / 1e9:.1f} GB of memory"
+        f"{rate:g} rows/s of kind {kind} will need {disk_bytes / 1e9:.2f} GB of disk and "
+        f"{memory_bytes / 1e9:.2f} GB of memory"
     )
     if is_stored:
         message += f" with dispute_horizon_days = {config.dispute_horizon_days}"
+    message += f"; the model history takes up to {config.model_history_mb} MB more"
     if kind is RowKind.LABELLED and config.has_late_reports:
         message += "; a feed without fraud reports needs far less with has_late_reports = false"
     directory = config.data_directory
