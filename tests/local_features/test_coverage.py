@@ -88,3 +88,14 @@ def test_few_resent_rows_change_no_term(member):
     expected, rows = member.score_rows(later), select_rows(earlier, slice(-1_500, None, 10))
     member.send_rows(rows | {"amount": 100 * rows["amount"]}, producer_id=RESEND_PRODUCER_PREFIX)
     assert_equal_terms(member.score_rows(later), expected)
+
+
+def test_resend_that_adds_the_first_cards_is_indexed_before_any_fit(tmp_path, monkeypatch):
+    monkeypatch.setattr(model, "BULK_INTERVAL_S", np.inf)
+    member, later = Member(tmp_path), create_history()[1]
+    member.send_rows(select_rows(later, slice(None), ["card_id", "device_score"]))
+    for rows in slice(1_000), slice(1_000, None):
+        member.write_checkpoint()
+        member.restart_learner()
+        member.send_rows(select_rows(later, rows), producer_id=RESEND_PRODUCER_PREFIX)
+    assert member.model.get_status().history_row_count == len(later["hour"])

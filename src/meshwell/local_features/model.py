@@ -25,8 +25,10 @@ from meshwell.local_features.rows import (
     UNUSED_SOURCE,
     Layout,
     LocalRows,
+    compute_event_days,
     compute_keyed_hashes,
     create_rows,
+    find_resent_rows,
     has_local_values,
     select_copies,
 )
@@ -62,6 +64,7 @@ class LocalFeatureState(msgspec.Struct, frozen=True, array_like=True):
     change_counts: tuple[int, int] = (0, 0)  # the rows and statements that no fit has seen
     resent_days: list[int] = []  # of `find_resent_days`
     card_counts: dict[int, int] = {}  # by day, of `count_cards`
+    has_original_rows: bool = True  # in `stores`, as opposed to only resent ones
 
     def list_segments(self) -> list[SegmentShape]:
         return [shape for _, store in self.stores for shape in store.list_segments()]
@@ -108,6 +111,7 @@ class LocalFeatureModel:
         self._store = LocalRowStore(state.stores, directory, create_segment_id)
         self._obsolete_segment_ids: list[int] = []
         self._resent_days = state.resent_days
+        self._has_original_rows = bool(state.stores) and state.has_original_rows
         self._fit, self._change_counts = state.fit, np.array(state.change_counts)
         self._fit_table = self._table
         if state.fit and (layout := state.fit.layout) != self._layout:
@@ -187,6 +191,9 @@ class LocalFeatureModel:
                 self._store.add_rows(local.layout, rows[is_stored])
             rows = rows[is_stored & is_used]
             self._change_counts[0] += len(rows)
+            self._has_original_rows |= not find_resent_rows(rows).all()
+            if not self._has_original_rows:  # Then `find_resent_days` would return every day.
+                self._resent_days = sorted({*self._resent_days, *compute_event_days(rows).tolist()})
             if local.layout.key_digest == self._layout.key_digest:
                 rows = rows[select_copies(rows, self._resent_days)]
                 self._history.add_rows(self._select_card_rows(rows), arrival_s)
@@ -318,6 +325,7 @@ class LocalFeatureModel:
             tuple(self._change_counts.tolist()),
             self._resent_days,
             dict(self._history.card_counts),
+            self._has_original_rows or not stores,
         )
         return state, obsolete_ids
 
@@ -400,7 +408,9 @@ class LocalFeatureModel:
                 self._history.card_counts = (
                     self._history.card_counts - old_card_counts + card_counts
                 )
-                self._fit, self._fit_table, self._resent_days = fit, table, resent_days
+                self._fit, self._fit_table = fit, table
+                if self._has_original_rows:
+                    self._resent_days = resent_days
                 self._change_counts -= change_counts
 
             yield apply_fit
