@@ -2,9 +2,12 @@
 
 import asyncio
 import socket
+import time
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import Mock
 
+import pytest
 import uvloop
 
 from meshwell.core import BatchResult, Outcome
@@ -13,6 +16,7 @@ from meshwell.node.api import MIN_BULK_BODY_BYTES, MemberApi
 from meshwell.node.http_connection import HttpConnection
 from meshwell.node.http_messages import Request, RequestHead, Response, Route, Target
 from meshwell.node.http_server import HttpServer
+from tests.node.support import encode_rows
 
 UPLOAD_COUNT, BODY_BYTES = 8, 4 << 20
 
@@ -66,3 +70,14 @@ def test_overloading_body_is_refused_before_it_is_parsed():
     for size in MIN_BULK_BODY_BYTES, MIN_BULK_BODY_BYTES + 1:
         route.schedule_request(Request(target, 0, bytes(size)), responses.append)
     assert [response.status for response in responses] == [400, 429]
+
+
+@pytest.mark.parametrize(("pause_s", "statuses"), [(0, []), (2 * 86_400, [503])])
+def test_no_batch_gets_the_arrival_time_of_a_round_before_a_long_pause(pause_s, statuses):
+    learner = Mock(next_deadline_s=time.monotonic() - pause_s, evaluation_interval=2)
+    api = MemberApi(learner, BENCHMARK_FEATURES, Mock(), None, lambda: None, *[None] * 4)
+    route, responses = api.create_routes()[0], []
+    target = Target(route, ["producer", "1"], {}, "application/json")
+    route.schedule_request(Request(target, 0, encode_rows(1)), responses.append)
+    assert [response.status for response in responses] == statuses
+    assert learner.submit_batch.called == (not statuses)

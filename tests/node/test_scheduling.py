@@ -51,6 +51,7 @@ def test_jobs_alternate_after_due_rounds_up_to_the_queue_limit():
 def test_score_is_answered_between_the_steps_of_a_large_batch():
     events = []
     learner = SimpleNamespace(
+        next_deadline_s=np.inf,
         scoring_round=1,
         can_score=True,
         evaluation_interval=1,
