@@ -17,7 +17,7 @@
 **Test.** `tests/core/test_wrong_date.py`.
 
 **Cost.** A minority that restarts after over 10 minutes, while the others stay away, shares nothing for as long as it was down. Removing the absent members from the alliance file ends that.
-A wrong date on most members still looks like a long outage.
+A wrong date on most members still looks like a long outage, but [deletes little](wrong-date-on-most-members.md).
 
 **A running host.** The same rule covers a forward step, which the schedule follows after an hour. But it applied only to a process that had started on a ledger with a time,
 so a member's first process confirmed the step with one neighbor, and then shared nothing until that date. The test of such a step found this. The rule now applies from the first agreed time on.

@@ -1,7 +1,8 @@
-"""A minority that starts with a wrong date deletes no stored row, and reserves no instant."""
+"""A wrong date deletes no stored row. That of a minority also reserves no instant."""
 
 import pytest
 
+from meshwell.core.store_expiry import StoreExpiry
 from meshwell.gossip import clock
 from meshwell_testbed.faults import LinkFault
 from tests.core.network import Network
@@ -81,3 +82,30 @@ def test_forward_step_of_a_running_host_erases_nothing(tmp_path, monkeypatch, is
     send_batch(network, create_reports(IDS, network.now.wall_s))
     assert count_reports(network) == (len(IDS), 0)
     assert network.send_rows(network.create_rows([1, 4], 0, TRANSACTION)) == (1, 0, 0, 1)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_wrong_date_of_all_members_erases_no_transaction(tmp_path, monkeypatch, is_restarted):
+    monkeypatch.setattr(clock, "MAX_HOLD_S", 30.0)
+    network = Network(tmp_path, 2, has_transactions=False)
+    network.run_rounds(60)
+    network.send_rows(network.create_rows(IDS, 0, TRANSACTION))
+    network.run_rounds(700)  # until a checkpoint
+    for error_s in 200 * DAY_S, 0:
+        network.wall_errors_s[0] = network.wall_errors_s[1] = error_s
+        if is_restarted:
+            restart_host(network, error_s)
+        network.run_rounds(700)
+    restart_host(network, 0)
+    network.run_rounds(200)
+    send_batch(network, create_reports(IDS, network.now.wall_s))
+    assert count_reports(network) == (len(IDS), 0)
+
+
+def test_expiry_catches_up_with_an_outage_and_stops_at_a_repaired_clock():
+    expiry = StoreExpiry(100.0 * DAY_S)
+    for hour_count in range(31):
+        expiry.advance_limit(130.0 * DAY_S, 130.0 * DAY_S, 3_600.0 * hour_count, True)
+        assert expiry.lower_limit(130.0 * DAY_S) == (100 + hour_count) * DAY_S
+    expiry.advance_limit(300.0 * DAY_S, 101.0 * DAY_S, 3_600.0 * 60, True)
+    assert expiry.lower_limit(300.0 * DAY_S) == 130 * DAY_S

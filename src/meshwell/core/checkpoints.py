@@ -28,8 +28,8 @@ class CheckpointScheduler:
         writes.pacer.phase = self._checkpoint_tick / CHECKPOINT_INTERVAL_TICKS
         self._previous_tick = 0
 
-    def schedule_background_work(self, tick: int) -> None:
-        self._writes.advance_rounds(tick - self._previous_tick)
+    def schedule_background_work(self, tick: int, monotonic_s: float) -> None:
+        self._writes.advance_rounds(tick - self._previous_tick, monotonic_s)
         self._previous_tick = tick
         if tick >= self._checkpoint_tick:
             # This runs once per cycle, so any other interval would be exceeded.

@@ -185,6 +185,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     local_features: LocalFeatureState = LocalFeatureState()
     quality: QualityState = QualityState()
     append_times_s: dict[str, UnixTime] = {}  # by appended field, until when rows lacked it
+    store_expiry_s: UnixTime | None = None  # `StoreExpiry.limit_s`
 
 
 def encode_checkpoint(
