@@ -12,7 +12,7 @@ scores. A download waited for the history without a limit, and each waiter repea
 
 **Fix.**
 
-- Only three queues wait for the disk: ingest (384), downloads (32), and the history's other users (32). No live score is in them,
+- Only three queues wait for the disk: ingest (384), downloads (32), and the history's other users (64). No live score is in them,
   and each queue has its own body budget.
 - At the limit of connections, a half-closed one is evicted first.
 - A download waits for the history for 2 s at most. Its write continues, and concurrent requests share one write.
@@ -23,5 +23,5 @@ still runs to its end, interleaved with the others, and within its queue's 64 re
 
 **Test.** `tests/node/test_abandoned_requests.py` floods every route that waits for the disk, with clients that stay and that leave.
 
-**Cost.** The 33rd concurrent download, or score of an earlier model, gets 429. If the learner crashes during a stall, a replica can
+**Cost.** The 33rd concurrent download, or the 65th score of an earlier model, gets 429. If the learner crashes during a stall, a replica can
 have a model that the history lacks, as it already could on a full disk.

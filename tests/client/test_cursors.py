@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import functools
+import inspect
 import random
 import socket
 import threading
@@ -132,6 +134,25 @@ def test_concurrent_sends_deliver_each_row_once(is_resumed):
 
     for seed in range(200):
         asyncio.run(send_batches(Rig(seed, AsyncClient, 0)))
+
+
+def test_methods_are_coroutine_functions():
+    producer = asyncio.run(Rig(0, AsyncClient, 0).client.create_producer("p"))
+    for name in ("send", "send_records", "send_backlog", "resume", "remove_fence"):
+        assert inspect.iscoroutinefunction(method := getattr(producer, name))
+        assert inspect.iscoroutinefunction(functools.partial(method))
+    assert list(inspect.signature(producer.send).parameters)[:2] == ["batch", "cursor"]
+
+
+def test_batches_without_a_cursor_may_be_awaited_in_any_order():
+    async def send_batches(rig):
+        producer = await rig.client.create_producer("p")
+        calls = [producer.send(batch) for batch, _ in rig.items]
+        for call in rig.rng.sample(calls, len(calls)):
+            await call
+        assert sorted(row["x"] for row in rig.learner.list_rows()) == rig.valid_indexes
+
+    asyncio.run(send_batches(Rig(0, AsyncClient, 0)))
 
 
 def test_call_that_is_awaited_late_is_not_passed():

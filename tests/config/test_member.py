@@ -167,3 +167,11 @@ def test_edit_keeps_the_access_of_the_group(tmp_path, mode, expected_mode):
     )
     set_member_blocked(path, "birch", True)
     assert (path.stat().st_mode & 0o777, path.stat().st_gid) == (expected_mode, group_id)
+
+
+def test_edit_by_an_owner_outside_the_group_makes_the_file_private(config_path, monkeypatch):
+    config_path.chmod(0o640)
+    for name, value in {"geteuid": 2_000, "getegid": 2**20, "getgroups": []}.items():
+        monkeypatch.setattr(os, name, lambda value=value: value)
+    set_member_blocked(config_path, "birch", True)
+    assert config_path.stat().st_mode & 0o777 == 0o600

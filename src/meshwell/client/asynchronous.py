@@ -2,9 +2,12 @@
 
 import asyncio
 import functools
+import weakref
 from collections import deque
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
+from inspect import CORO_CREATED, getcoroutinestate
+from types import MethodType
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, cast
 
 import httpx
@@ -111,39 +114,64 @@ class _Turn:
     """The position of a producer's call among the others."""
 
     record_unsent: Callable[[], None]
+    is_ordered: bool  # False for a batch without a cursor, which may pass earlier calls.
+    get_coroutine: Callable[[], Coroutine[Any, Any, Any] | None] = lambda: None
     waiting_loop: asyncio.AbstractEventLoop | None = None  # while its coroutine waits
     is_queued: bool = True
 
+    def can_start(self) -> bool:
+        coroutine = self.get_coroutine()
+        return coroutine is not None and getcoroutinestate(coroutine) == CORO_CREATED
 
-def _create_producer_method(
-    create_call: Callable[Concatenate[Any, P], Call[T]],
-    record_unsent: Callable[..., None] = lambda *_, **__: None,
-) -> Callable[Concatenate[Any, P], Coroutine[Any, Any, T]]:
-    """The method is not `async`: a coroutine that is cancelled before its start runs no code."""
 
-    @functools.wraps(create_call)
-    def queue_call(
-        self: "AsyncProducer", /, *args: P.args, **kwargs: P.kwargs
+class _ProducerMethod(Generic[P, T]):
+    """Takes a turn when it is called: a coroutine that is cancelled before its start runs no code.
+
+    It has the attributes of a coroutine function, by which frameworks decide to await a result.
+    """
+
+    __code__, __defaults__, __kwdefaults__ = _run_call.__code__, None, None
+
+    def __init__(
+        self,
+        create_call: Callable[Concatenate[Any, P], Call[T]],
+        record_unsent: Callable[..., None] = lambda *_, **__: None,
+        is_ordered: Callable[..., bool] = lambda *_, **__: True,
+    ) -> None:
+        functools.update_wrapper(self, create_call)
+        self._create_call, self._record_unsent = create_call, record_unsent
+        self._is_ordered = is_ordered
+
+    def __get__(self, producer: object, _: type) -> Callable[P, Coroutine[Any, Any, T]]:
+        method: Callable[..., Any] = self if producer is None else MethodType(self, producer)
+        return method
+
+    def __call__(
+        self, producer: "AsyncProducer", /, *args: P.args, **kwargs: P.kwargs
     ) -> Coroutine[Any, Any, T]:
-        call = create_call(self, *args, **kwargs)
-        self._turns.append(turn := _Turn(functools.partial(record_unsent, self, *args, **kwargs)))
-        return self._execute_call(call, turn)
+        call = self._create_call(producer, *args, **kwargs)
+        record_unsent = functools.partial(self._record_unsent, producer, *args, **kwargs)
+        producer._turns.append(turn := _Turn(record_unsent, self._is_ordered(*args, **kwargs)))
+        turn.get_coroutine = weakref.ref(coroutine := producer._execute_call(call, turn))
+        return coroutine
 
-    return queue_call
+
+def _has_cursor(batch: object, cursor: str | None = None, *_: object, **__: object) -> bool:
+    return cursor is not None
 
 
 class AsyncProducer(ProducerCalls):
     """Sends numbered batches. Concurrent calls run one at a time, in the order of the calls."""
 
-    resume = _create_producer_method(ProducerCalls._resume)
-    send = _create_producer_method(ProducerCalls._send, ProducerCalls._record_unsent_batch)
-    send_records = _create_producer_method(
+    resume = _ProducerMethod(ProducerCalls._resume)
+    send = _ProducerMethod(ProducerCalls._send, ProducerCalls._record_unsent_batch, _has_cursor)
+    send_records = _ProducerMethod(
         ProducerCalls._send_records, ProducerCalls._record_unsent_records
     )
-    send_backlog = _create_producer_method(
+    send_backlog = _ProducerMethod(
         ProducerCalls._send_backlog, ProducerCalls._record_unsent_backlog
     )
-    remove_fence = _create_producer_method(ProducerCalls._remove_fence)
+    remove_fence = _ProducerMethod(ProducerCalls._remove_fence)
 
     def __init__(self, client: AsyncClient, producer_id: str, retry_timeout_s: float) -> None:
         super().__init__(client, producer_id, retry_timeout_s)
@@ -154,21 +182,27 @@ class AsyncProducer(ProducerCalls):
         return asyncio.current_task()
 
     async def _execute_call(self, call: Call[T], turn: _Turn) -> T:
-        """An earlier call that is not waiting after MAX_START_STEP_COUNT steps counts as failed."""
-        turns, step_count = self._turns, 0
-        turn.waiting_loop = loop = asyncio.get_running_loop()
+        turn.waiting_loop, step_count = asyncio.get_running_loop(), 0
         if not turn.is_queued:
-            turns.append(turn)
+            self._turns.append(turn)
         try:
             while True:
                 async with self._locks.get_value():
-                    while step_count >= MAX_START_STEP_COUNT and turns[0].waiting_loop is not loop:
-                        turns[0].record_unsent()
-                        turns.popleft().is_queued = False
-                    if turns[0] is turn:
-                        turns.popleft()
+                    self._record_unsent_turns(
+                        turn.is_ordered and step_count >= MAX_START_STEP_COUNT
+                    )
+                    if self._turns[0] is turn or not turn.is_ordered:
+                        self._turns.remove(turn)
                         return await _run_call(call, self._pools.get_value())
                 step_count += 1
                 await asyncio.sleep(0)
         finally:
             turn.waiting_loop = None
+
+    def _record_unsent_turns(self, is_start_overdue: bool) -> None:
+        """Remove the leading turns that nobody waits for. Their batches count as failed."""
+        while (turn := self._turns[0]).waiting_loop is not asyncio.get_running_loop():
+            if turn.can_start() and not is_start_overdue:
+                return
+            turn.record_unsent()
+            self._turns.popleft().is_queued = False

@@ -1,5 +1,6 @@
 """Atomic edits of the member file that keep its comments."""
 
+import os
 import stat
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -61,5 +62,7 @@ def _edit_member_file(
                 document.pop(key, None)
             else:
                 document[key] = value
-        mode = SECRET_MODE | path.stat().st_mode & stat.S_IRGRP  # for a learner of that group
+        status, mode = path.stat(), SECRET_MODE
+        if os.geteuid() == 0 or status.st_gid in (os.getegid(), *os.getgroups()):
+            mode |= status.st_mode & stat.S_IRGRP  # The learner may read the file by its group.
         return save_member_file(path, tomlkit.dumps(document), mode)

@@ -9,7 +9,7 @@ from meshwell.node.http_messages import Job, Request, Responder, Response, creat
 
 MAX_JOB_COUNT = 64
 # With those that wait for the disk. Each holds a connection, and scores need the rest.
-MAX_UNANSWERED_COUNT, MAX_UNANSWERED_MODEL_COUNT = 384, 32
+MAX_UNANSWERED_COUNT, MAX_UNANSWERED_EXPORT_COUNT = 384, 32
 MAX_STARTED_JOB_COUNT = 4  # Between its steps, a job can hold hundreds of times its body's size.
 
 
