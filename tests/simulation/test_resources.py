@@ -16,7 +16,7 @@ from meshwell.core import checkpoints, producers
 from meshwell.features import RowEncoder
 from meshwell.local_model import sample
 from meshwell.privacy import id_memory
-from meshwell.storage import BATCH_LOG_FORMAT, LEDGER_FORMAT, transaction_store
+from meshwell.storage import BATCH_LOG_FORMAT, LEDGER_FORMAT, ledger, transaction_store
 from meshwell_testbed import checker
 from meshwell_testbed.faults import Crash
 from meshwell_testbed.simulation import SimulationSettings
@@ -24,6 +24,7 @@ from meshwell_testbed.simulation.process import DATA_DIRECTORY
 from tests.simulation.support import start_simulation
 
 PERIOD_ROUNDS, SAMPLES_PER_PERIOD = 150, 6
+LEDGER_TAIL_BYTES = 6_144  # that a start reads
 MAX_BYTES_PER_ID = 48  # 12, times the copies that merges leave until the next checkpoint
 MAX_BYTES_PER_TRANSACTION = 4 * 66  # with the same copies
 MAX_MEMORY_BYTES_PER_ID = 3.3  # the filters of the segments
@@ -71,6 +72,8 @@ def measure_periods(has_late_reports):
         lambda *arguments: replace(create_settings(*arguments), has_late_reports=has_late_reports),
     )
     monkeypatch.setattr(checkpoints, "CHECKPOINT_INTERVAL_TICKS", 50)
+    monkeypatch.setattr(ledger, "LEDGER_FORMAT", replace(LEDGER_FORMAT, growth_bytes=1_024))
+    monkeypatch.setattr(ledger, "_TAIL_BYTES", LEDGER_TAIL_BYTES)
     monkeypatch.setattr(producers, "DIGEST_WINDOW", 50)
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 200)
     monkeypatch.setattr(transaction_store, "FLUSH_ROW_COUNT", 200)
@@ -123,7 +126,12 @@ def test_disk_memory_and_replay_stay_flat_over_ten_periods(has_late_reports):
         # Recovery passes over a log twice: for its frames, and for a torn tail.
         read_bytes = sum_log_bytes(report.recovery_read_bytes)
         assert read_bytes < 2.01 * sum_log_bytes(sizes)
-        assert read_bytes < 1.1 * sum_log_bytes(reports[0].recovery_read_bytes)
+        # A search for the first frame is a third pass over the ledger's tail.
+        assert (ledger_bytes := report.recovery_read_bytes[ledger_path]) < 3 * LEDGER_TAIL_BYTES
+        first_bytes = reports[0].recovery_read_bytes
+        assert read_bytes - ledger_bytes < 1.1 * (
+            sum_log_bytes(first_bytes) - first_bytes[ledger_path]
+        )
     # The ledger opens its renewals after the first period.
     assert {report.open_file_count for report in reports[1:]} == {reports[0].open_file_count + 1}
     id_count = sum(report.row_counts["transaction_count"] for report in final_reports)
