@@ -18,3 +18,8 @@ PROFILES = {
 @pytest.mark.parametrize(("seed", "name"), list(enumerate(PROFILES)))
 def test_scores_are_near_the_true_probabilities(seed, name):
     assert (result := evaluate_seed(seed, **SMALL_PROFILE, **PROFILES[name])).is_valid(), result
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gain is -0.13")
+def test_history_with_compromised_terminals_scores_better_than_a_constant():
+    assert evaluate_seed(50_199).is_valid()
