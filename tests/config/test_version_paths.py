@@ -1,5 +1,6 @@
 """A member reaches the newest version from any earlier one, whatever it missed or lost."""
 
+import contextlib
 import itertools
 import random
 import shutil
@@ -11,6 +12,7 @@ from meshwell.config import ConfigError, ConfigWatcher, PeerIdentityError, save_
 from meshwell.config.application import check_proposal, install_alliance
 from meshwell.config.building import build_alliance, build_next_version
 from meshwell.config.card_updates import begin_key_rotation, finish_key_rotation
+from meshwell.config.checked_alliance import check_replacement
 from meshwell.config.model_changes import plan_change
 from meshwell.features import FeatureSpec, Field
 from meshwell.operations import create_backup
@@ -42,7 +44,7 @@ class History:
 
     def change_model(self, base, fields=None, delay_s=None):
         features = fields and replace(base.features, fields=tuple(fields), optional_columns=())
-        settings = plan_change(base, self.rng.uniform(1e9, 2e9), features, delay_s)
+        settings = plan_change(base, self.rng.uniform(1e9, 1.5e9), features, delay_s)
         return build_next_version(base, settings=settings)
 
     def build_version(self, base, kind):
@@ -143,6 +145,39 @@ def test_members_of_both_forks_reach_the_version_that_joins_them(tmp_path, kinds
         may_change_slots = needs_flag or kinds[1] == "join"
         apply_by_hand(follower, follower.watcher.newest_alliance, may_change_slots=may_change_slots)
         assert ConfigWatcher(follower.watcher.config_path).alliance == joined
+
+
+@pytest.mark.parametrize("times_s", list(itertools.permutations([1e9, 1.1e9, 3e9, 3.1e9], 2)))
+def test_version_that_joins_forks_suspends_no_started_retirement(tmp_path, times_s):
+    history = History(tmp_path)
+    features = replace(history.first.features, fields=FOUNDING_FIELDS[1:])
+    forks = [
+        build_next_version(history.first, settings=plan_change(history.first, x, features, None))
+        for x in times_s
+    ]
+    joined = build_next_version(forks[1], revoked_ids=["cedar"])
+    follower = Follower(config_path := history.copy_member(forks[0]))
+    assert follower.receive_batch(create_line(forks, joined)) == []
+    assert follower.watcher.alliance == forks[0]
+    with pytest.raises(PeerIdentityError):
+        follower.watcher.tls.get_dial_address(history.first.get_member("cedar").slot)
+    is_suspended = times_s[0] < 2e9 < times_s[1]
+    refusal = pytest.raises(ConfigError, match="would share the retired field 'column_0' again")
+    with refusal if is_suspended else contextlib.nullcontext():
+        check_proposal(config_path, joined, may_change_slots=True)
+    with refusal if is_suspended else contextlib.nullcontext():
+        check_replacement(forks[0], joined)
+
+
+def test_updates_of_a_former_alliance_are_neither_applied_nor_relayed(tmp_path):
+    former, history = History(tmp_path / "former"), History(tmp_path / "current")
+    follower = Follower(former_path := former.copy_member(former.first))
+    follower.receive_batch(create_line([former.first], former.build_version(former.first, "delay")))
+    config_path = history.copy_member(history.first)
+    for path in former_path.parent.glob(".member.toml.started.update-*"):
+        shutil.copy(path, config_path.parent)
+    assert follower.store.load_batch(1)
+    assert Follower(config_path).store.load_batch(1) == b""
 
 
 @pytest.mark.parametrize("fault", ["older", "other alliance", "malformed", "absent"])

@@ -17,6 +17,7 @@ from meshwell.config.checked_alliance import (
 from meshwell.config.files import UnreadableFileError
 from meshwell.config.member import MemberConfig, load_member_config
 from meshwell.config.member_edits import update_member_file
+from meshwell.config.model_changes import check_started_retirements
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.config.tls import get_own_entry
 from meshwell.config.validation import ConfigError, prefix_errors
@@ -61,6 +62,7 @@ def check_proposal(
         check_cardholder_columns(proposed.features)
     else:
         check_succession(current, proposed, may_change_slots)
+        check_started_retirements(current, proposed)
         new_names = set(proposed.features.column_names) - set(current.features.column_names)
         if names := new_names & {name for name, _ in config.local_columns}:
             raise ConfigError(

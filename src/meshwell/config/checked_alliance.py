@@ -15,6 +15,7 @@ from meshwell.config.alliance import Alliance, save_alliance
 from meshwell.config.files import PUBLIC_MODE, read_file, write_file
 from meshwell.config.marker_location import get_start_marker_path
 from meshwell.config.member import MemberConfig, load_member_alliance
+from meshwell.config.model_changes import check_started_retirements
 from meshwell.config.succession import check_key_continuity, check_succession
 from meshwell.paths import is_present
 
@@ -118,5 +119,6 @@ def check_replacement(current: Alliance | None, proposed: Alliance) -> None:
 
     if current is not None:
         check_succession(current, proposed)
+        check_started_retirements(current, proposed)
         check_key_continuity(current, proposed)
     verify_alliance(proposed, current.members if current else ())

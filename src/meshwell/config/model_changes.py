@@ -1,5 +1,6 @@
 """How a later version changes the model. No stored row or weight changes its meaning."""
 
+import time
 from typing import Any
 
 from msgspec.structs import asdict, replace
@@ -100,6 +101,17 @@ def check_model_succession(
         )
     for index, field in enumerate(appended_fields, len(old.fields)):  # It may skip versions.
         _check_appended_field(replace(kept, fields=new.fields[:index]), new, field)
+
+
+def check_started_retirements(current: Alliance, proposed: Alliance) -> None:
+    """Raise while `proposed`, which joins two forks, lacks a retirement that `current` started."""
+    time_s = time.time()
+    names = set(current.list_retired_fields(time_s)).intersection(proposed.list_retired_fields())
+    if names := names.difference(proposed.list_retired_fields(time_s)):
+        raise ConfigError(
+            f"version {proposed.version} would share the retired field {min(names)!r} again; "
+            "apply it after the start time of its own retirement of that field"
+        )
 
 
 def _list_required_columns(spec: FeatureSpec) -> set[str]:

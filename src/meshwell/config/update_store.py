@@ -4,6 +4,7 @@ Each is kept in the data directory and beside the start marker, as either can be
 """
 
 import contextlib
+import hashlib
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -27,9 +28,10 @@ from meshwell.gossip.update_exchange import MAX_BATCH_BYTES, MAX_VERSION
 from meshwell.paths import is_directory, is_present
 
 
-def get_update_prefix(marker_path: Path) -> Path:
-    """An update's path is this one, followed by its version and `.json`."""
-    return marker_path.with_name(f"{marker_path.name}.update-")
+def get_update_prefix(marker_path: Path, alliance: Alliance) -> Path:
+    """An update's path is this one, its version and `.json`. It can outlive the membership."""
+    digest = hashlib.sha256(alliance.alliance_id.encode()).hexdigest()[:16]
+    return marker_path.with_name(f"{marker_path.name}.update-{digest}-")
 
 
 class UpdateStore:
@@ -41,7 +43,7 @@ class UpdateStore:
         marker_paths = (get_start_marker_path(config_path, item) for item in (config, None))
         # Directories and prefixes of file names. The last one, which a backup has, is only read.
         self._locations = [(self.directory, "")]
-        self._locations += [(x.parent, x.name) for x in map(get_update_prefix, marker_paths)]
+        self._locations += [(x.parent, get_update_prefix(x, newest).name) for x in marker_paths]
         self._paths: dict[int, list[Path]] = {}  # by version
         self.copy_count = 0  # of the versions that this object has saved for the watcher
         self._signed_version = 0  # the last of them that is not pending

@@ -116,7 +116,7 @@ def create_backup(
     verify_alliance(alliance := watcher.alliance)
     member_paths = _list_member_files(config_path, config, alliance)
     contents = {path.name: read_file(path) for path in member_paths}
-    prefix = get_update_prefix(get_start_marker_path(config_path)).name
+    prefix = get_update_prefix(get_start_marker_path(config_path), alliance).name
     for version, paths in UpdateStore(config_path, config, alliance).find_update_paths().items():
         contents[f"{prefix}{version}.json"] = UpdateStore.load_update(paths)
     with stage_output(backup_directory) as staging_directory:
