@@ -13,6 +13,6 @@ Approvers can sign a version for both sides. Where it drops a field or moves a s
 **Not fixed.** A member that has restarted with the dropped field must restore an earlier backup. Stored rows can only be padded: segments, the local model's sample, card history and
 served models would each need a second conversion that removes a column.
 
-**Cost.** 8 bytes per appended field and link. A neighbor on release 0.6.0 sends no digests, so its appended fields are not mixed until it upgrades.
+**Cost.** 8 bytes per appended field and link. A neighbor on release 0.6.0 sends no digests, so [all its fields are mixed](upgrade-from-0-6-0.md), as before.
 
 **Tests.** `tests/core/test_forked_fields.py`, and `tests/cli/test_appended_fields.py::test_member_that_ran_the_fields_of_another_fork_joins_after_a_restore`.

@@ -7,7 +7,7 @@ The same held for a column that became local.
 
 **Fix.** The mechanism notes on which fields its open sums may depend, and stores that with them. Once one is withheld, it discards all of them, also at a later start.
 Discarding only the field's own windows would not do: a row's gradient in every window depends on all its values, through its score.
-A checkpoint of 0.6.0 has no such note, so its sums are discarded if the alliance has retired a field.
+A checkpoint of 0.6.0 has no such note, so its sums are discarded if the member withholds [any field](upgrade-from-0-6-0.md).
 
 **Cost.** A retirement or a new local column loses the open sums once. `discarded_row_count` counts their rows.
 

@@ -25,7 +25,7 @@ The summary keeps its size, so that release 0.6.0 can hold it: the bitmap takes 
 shows a new local column from that round on. After a known loss, every summary counts. The first attempt required a later agreed time than the backup's,
 but that time advances only at renewals: the tester's script, which decides seconds after its backup, failed in one of two runs.
 
-**Cost.** Neighbors see which columns a member keeps local. A summary from before the upgrade is ignored. Two small files per change of these settings. Deleting a `"local"` line no longer shares the column.
+**Cost.** Neighbors see which columns a member keeps local. Two small files per change of these settings. Deleting a `"local"` line no longer shares the column.
 
 **Limit.** An older file that says `"shared"` and is copied into place without `restore` looks the same as an edit.
 If the machine is lost and the first neighbor has no summary, nothing shows a decision from after the backup. The cap has the same limit.

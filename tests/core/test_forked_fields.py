@@ -50,3 +50,20 @@ def test_member_keeps_its_rows_when_it_leaves_the_fields_of_its_fork(tmp_path):
         learner = network.restart_learner(0)
         network.run_rounds(10)
     assert learner.get_status().transaction_count == 100
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_peers_that_send_no_digests_mix_their_appended_fields(tmp_path, is_wiped):
+    """Release 0.6.0 sends none, and counts the votes of a member that would ignore its weights."""
+    network = Network(tmp_path, 4)
+    base = network.alliance
+    network.run_rounds(60)
+    features = replace(base.features, fields=(*base.features.fields, COMMON_FIELD))
+    network.alliance = replace(base, **plan_change(base, GENESIS_TIME_S, features, None))
+    for slot in 1, 2, 3:
+        network.restart_learner(slot)._shared.rule.state.weights[FOUNDING_COUNT] = 2
+    (network.replace_disk if is_wiped else network.restart_learner)(0)
+    for slot in 1, 2, 3:
+        network.learners[0].set_peer_fields(slot, b"")
+    network.run_rounds(200)
+    assert all(x._shared.rule.state.weights[FOUNDING_COUNT] > 1 for x in network.learners.values())

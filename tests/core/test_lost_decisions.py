@@ -6,6 +6,9 @@ import pytest
 
 from meshwell.features import BENCHMARK_FEATURES
 from meshwell.features.column_policy import ColumnPolicy
+from meshwell.operations import audit_ledger
+from tests.core.test_ledger_summaries import create_summary
+from tests.core.test_outages import stop_learner
 from tests.core.test_rollback import lose_disk
 
 FIELD_INDEX = BENCHMARK_FEATURES.field_names.index("distance_km")
@@ -47,6 +50,31 @@ def test_column_stays_local_after_the_loss_of_the_whole_machine(network, kind, r
         declare_column(network, name, decision)
     learner.receive_summary(summary)
     assert learner.columns.local_names == []
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"column_policy": ColumnPolicy({"is_fraud": "local"}, "shared")},
+        {"column_policy": ColumnPolicy({"distance_km": "local"}, "shared"), "delay_s": 10_800},
+        {"epsilon_cap": 1.0},
+        {"epsilon_cap": 1.0, "delay_s": 10_800},
+    ],
+)
+def test_restriction_of_a_lost_process_that_used_no_row_returns(network, settings):
+    stop_learner(network)
+    image = network.copy_disk(0)
+    learner = network.start_learner(0, **settings)
+    network.run_rounds(150)
+    expected = learner.get_status()
+    summary = create_summary(network)._replace(local_column_bitmap=learner.columns.bitmap)
+    learner = lose_disk(network, "image", image)
+    learner.receive_summary(summary)
+    network.send_rows(network.create_rows(range(1, 201)))
+    network.run_rounds(150)
+    assert learner.get_status().local_columns == expected.local_columns
+    assert (learner.get_status().release_count > 0) == (expected.local_columns == ["distance_km"])
+    assert audit_ledger(network.directory / "0/data").violations == []
 
 
 def test_summary_of_the_previous_process_does_not_undo_an_edit(network):

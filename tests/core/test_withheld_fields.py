@@ -90,6 +90,24 @@ def test_no_open_sum_depends_on_a_field_once_it_is_withheld(tmp_path, cause, res
     assert network.restart_learner(0, column_policy=policy)._gate._mechanism._sums.any()
 
 
+@pytest.mark.parametrize("name", ["hour", "distance_km", None])
+def test_sums_of_release_0_6_0_may_depend_on_every_field(tmp_path, name):
+    network = Network(tmp_path, 3)
+    network.run_rounds(700)
+    network.send_rows(network.create_rows(range(1, 2_001)))
+    network.run_rounds(30)
+    mechanism = network.learners[0]._gate._mechanism
+    store_windows = mechanism.store_windows
+    mechanism.store_windows = lambda *args: replace(store_windows(*args), summed_fields=None)
+    network.learners[0].stop_sharing()
+    network.execute_writes(0)
+    policy = ColumnPolicy({name: "local"} if name else {}, "shared")
+    learner = network.restart_learner(0, column_policy=policy)
+    network.run_rounds(2)
+    assert learner._gate._mechanism._sums.any() == (name is None)
+    assert (learner.get_status().discarded_row_count > 0) == (name is not None)
+
+
 def decide_count_column(network, slot, decision):
     policy = ColumnPolicy({"txn_count_1h": decision}, "wait")
     settings = network.create_settings(slot, column_policy=policy)

@@ -1,3 +1,4 @@
+import hmac
 import itertools
 import random
 
@@ -7,7 +8,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from meshwell.config.claim_keys import ClaimKeys
-from meshwell.node.duplicate_detector import NONCE_LIFETIME_S, UPTIME_TOLERANCE_S, DuplicateDetector
+from meshwell.node.duplicate_detector import (
+    CLAIM_FORMAT,
+    NONCE_LIFETIME_S,
+    UPTIME_TOLERANCE_S,
+    DuplicateDetector,
+)
 
 MEMBER_SLOT, NEIGHBOR_SLOT, LIAR_SLOT = range(3)
 
@@ -120,3 +126,35 @@ def test_superseded_copy_does_not_stop_a_live_copy_that_starts_later():
     for process in [superseded, live] * 3:
         exchange_hellos(process, neighbor)
     assert live.verdicts == set()
+
+
+def compute_tag_of_0_6_0(key, fields):
+    return hmac.digest(key, CLAIM_FORMAT + msgspec.msgpack.encode(fields), "sha256")
+
+
+def test_second_tag_has_the_format_of_release_0_6_0():
+    process = Process(MEMBER_SLOT, 2.0, keys=ClaimKeys((b"old", b"new")))
+    fields = msgspec.msgpack.decode(get_claim(process)[32:])
+    assert fields[3] == compute_tag_of_0_6_0(b"new", [*fields[:3], b""])
+    other = [1.0, bytes(16), fields[1], b""]
+    other[3] = compute_tag_of_0_6_0(b"new", other)
+    echo_claims(process, compute_tag_of_0_6_0(b"newer", other) + msgspec.msgpack.encode(other))
+    assert process.verdicts == {True}
+
+
+def test_uptime_counts_under_the_second_key_unless_it_was_changed():
+    """The later copy's wall clock is behind."""
+    live = Process(MEMBER_SLOT, 500.0, keys=ClaimKeys((b"old", b"new")))
+    later = Process(MEMBER_SLOT, 100.0, b"new", start_monotonic_s=1_000.0)
+    for _ in range(2):
+        exchange_hellos(later, live, 1_001.0)
+    assert (live.verdicts, later.verdicts) == ({False}, {True})
+    live, later = (
+        Process(MEMBER_SLOT, 1.0, b"new"),
+        Process(MEMBER_SLOT, 2.0, keys=live.detector.keys),
+    )
+    echo_claims(later, get_claim(live))
+    fields = msgspec.msgpack.decode(get_claim(later)[32:])
+    fields[4] = 1e6
+    echo_claims(live, bytes(32) + msgspec.msgpack.encode(fields))
+    assert live.verdicts == {False}

@@ -33,7 +33,6 @@ Segment = TypeVar("Segment", RowSegmentLayout, TransactionSegment)
 class FieldAppender:
     def __init__(self, alliance: Alliance, stored_hash: str) -> None:
         self._schedule, self._spec = alliance.schedule, alliance.features
-        self._retired_names = alliance.list_retired_fields()
         self._missing_indexes = np.array([0, *compute_missing_indexes(self._spec)], "<u2")
         self._field_count = len(self._missing_indexes)
         self._stored_count = self._spec.list_hashes()[stored_hash]
@@ -58,9 +57,8 @@ class FieldAppender:
     def convert_checkpoint(self, checkpoint: Checkpoint) -> Checkpoint:
         """Its local model may need a migration first, so `convert_local_model` is separate."""
         sizes, count = self._spec.field_sizes, self._stored_count
-        if checkpoint.windows.summed_fields is None:  # Releases up to 0.6.0 kept such sums.
-            indexes = tuple(map(self._spec.field_names.index, self._retired_names))
-            windows = replace(checkpoint.windows, summed_fields=indexes)
+        if checkpoint.windows.summed_fields is None:  # Releases up to 0.6.0 may have summed any.
+            windows = replace(checkpoint.windows, summed_fields=tuple(range(count)))
             checkpoint = replace(checkpoint, windows=windows)
         if not self._is_converting:
             return checkpoint
@@ -147,6 +145,8 @@ def encode_field_digests(spec: FeatureSpec) -> bytes:
 
 def count_common_parameters(spec: FeatureSpec, own_digests: bytes, peer_digests: bytes) -> int:
     """Two files with one version number can give the same indexes to different fields."""
+    if not peer_digests:  # The peer has no appended field, or runs 0.6.0 and counts our votes.
+        return spec.parameter_count
     count = sum(
         own_digests[: DIGEST_BYTES * length] == peer_digests[: DIGEST_BYTES * length]
         for length in range(1, 1 + len(own_digests) // DIGEST_BYTES)

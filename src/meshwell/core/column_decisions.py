@@ -36,7 +36,8 @@ class ColumnDecisions:
         """Return whether `summary` has local columns that a lost disk may have taken with it."""
         stored, bitmap = self._stored, summary.local_column_bitmap & ~self._received_bitmap
         is_own = summary.process_start_s == stored.process_start_s
-        if is_own or not bitmap or not (stored.is_state_lost or summary.is_ahead(stored)):
+        is_lost = stored.is_state_lost or summary.is_ahead(stored) or summary.is_later(stored)
+        if is_own or not bitmap or not is_lost:
             return False
         self._received_bitmap |= bitmap
         self.lost_names |= {name for name, bit in self._bits.items() if bit & bitmap}

@@ -18,6 +18,7 @@ from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import astuple, replace
 
 from meshwell.config.claim_keys import ClaimKeys
 from meshwell.node.summary_exchange import SummaryExchange
@@ -25,6 +26,7 @@ from meshwell.node.summary_exchange import SummaryExchange
 CLAIM_FORMAT = b"meshwell-claim/1"
 NONCE_BYTES = 16
 TAG_BYTES = 32
+UPTIME_TAG_BYTES = 5  # fills a claim's 128 bytes; a forgery only reorders two real copies
 # Copies of one memory image have equal nonces until this renewal. It also expires withheld proofs.
 NONCE_LIFETIME_S = 60.0
 UPTIME_TOLERANCE_S = 5.0  # for the time that a claim takes to arrive
@@ -34,8 +36,9 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     start_time_s: float
     nonce: bytes
     seen_nonce: bytes
-    second_tag: bytes = b""  # of the other fields, under the second key
+    second_tag: bytes = b""  # of the fields above, under the second key
     uptime_s: float = math.nan
+    uptime_tag: bytes = b""  # of the fields above, under the second key
 
 
 class ClaimMessage(msgspec.Struct, frozen=True, array_like=True):
@@ -80,9 +83,8 @@ class DuplicateDetector:
         claim = Claim(self._start_time_s, self._nonce, seen_nonce, uptime_s=uptime_s)
         first_key, *other_keys = self.keys.listed + self.keys.withdrawn
         if other_keys:
-            claim = msgspec.structs.replace(
-                claim, second_tag=_compute_second_tag(other_keys[0], claim)
-            )
+            claim = replace(claim, second_tag=_compute_second_tag(other_keys[0], claim))
+            claim = replace(claim, uptime_tag=_compute_uptime_tag(other_keys[0], claim))
         body = msgspec.msgpack.encode(claim)
         echoes = self._peer_claims.get(slot, ())
         summary_echo = self._summaries.get_echo(slot) if self._summaries else b""
@@ -116,6 +118,12 @@ class DuplicateDetector:
         }
         if not valid_keys or claim.nonce == self._nonce:
             return False
+        if not any(
+            hmac.compare_digest(tag, _compute_tag(key, body))
+            or hmac.compare_digest(claim.uptime_tag, _compute_uptime_tag(key, claim))
+            for key in valid_keys
+        ):
+            claim = replace(claim, uptime_s=math.nan)
         self._seen_nonces[slot] = claim.nonce
         if claim.seen_nonce == self._nonce and not valid_keys.isdisjoint(self.keys.listed):
             self._on_overlap(self._has_later_start(claim, monotonic_s), claim.start_time_s)
@@ -139,4 +147,9 @@ def _compute_tag(key: bytes, body: bytes) -> bytes:
 
 
 def _compute_second_tag(key: bytes, claim: Claim) -> bytes:
-    return _compute_tag(key, msgspec.msgpack.encode(msgspec.structs.replace(claim, second_tag=b"")))
+    return _compute_tag(key, msgspec.msgpack.encode((*astuple(claim)[:3], b"")))
+
+
+def _compute_uptime_tag(key: bytes, claim: Claim) -> bytes:
+    body = msgspec.msgpack.encode(replace(claim, uptime_tag=b""))
+    return _compute_tag(key, body)[:UPTIME_TAG_BYTES]

@@ -10,11 +10,14 @@ from collections.abc import Callable, Sequence
 
 from meshwell.privacy.ledger_summary import COLUMN_BIT_COUNT, LedgerSummary
 
-SUMMARY_FORMAT = b"meshwell-summary/2"
 SUMMARY_FLAG = 128  # in a frame's second byte
-_BITMAP_BYTES, _TAG_BYTES = COLUMN_BIT_COUNT // 8, 16
-_BODY = struct.Struct(f"<4dQ3d{_BITMAP_BYTES}s")
-SUMMARY_BYTES = _BODY.size + _TAG_BYTES
+_VALUES, _BITMAP_BYTES = struct.Struct("<4dQ3d"), COLUMN_BIT_COUNT // 8
+SUMMARY_BYTES = _VALUES.size + 32  # The HMAC fills what the body leaves.
+# By the size of the body, which has a bitmap only if the member has declared a local column.
+_FORMATS = {
+    _VALUES.size: b"meshwell-summary/1",
+    _VALUES.size + _BITMAP_BYTES: b"meshwell-summary/2",
+}
 
 
 class SummaryExchange:
@@ -26,17 +29,18 @@ class SummaryExchange:
         return self._peer_summaries.get(slot, b"")
 
     def receive_echo(self, echo: bytes) -> None:
-        body = echo[: _BODY.size]
-        if any(hmac.compare_digest(echo, _append_tag(key, body)) for key in self.keys):
-            values = _BODY.unpack(body)
-            bitmap = int.from_bytes(values[8], "little")
-            self._on_echo(LedgerSummary._make((*values[:5], values[5:8], bitmap)))
+        for body in (echo[:size] for size in _FORMATS if len(echo) == SUMMARY_BYTES):
+            if any(hmac.compare_digest(echo, _append_tag(key, body)) for key in self.keys):
+                values = _VALUES.unpack_from(body)
+                bitmap = int.from_bytes(body[_VALUES.size :], "little")
+                self._on_echo(LedgerSummary._make((*values[:5], values[5:], bitmap)))
 
     def append_summary(
         self, frames: list[tuple[int, bytes]], summary: LedgerSummary, max_frame_bytes: int
     ) -> None:
-        bitmap = summary.local_column_bitmap.to_bytes(_BITMAP_BYTES, "little")
-        body = _BODY.pack(*summary[:5], *summary.used_watermarks_s, bitmap)
+        body = _VALUES.pack(*summary[:5], *summary.used_watermarks_s)
+        if bitmap := summary.local_column_bitmap:
+            body += bitmap.to_bytes(_BITMAP_BYTES, "little")
         data = _append_tag(self.keys[0], body)
         for index, (slot, frame) in enumerate(frames):
             if len(frame) + len(data) <= max_frame_bytes:
@@ -61,4 +65,4 @@ def _toggle_flag(frame: bytes) -> bytes:
 
 
 def _append_tag(key: bytes, body: bytes) -> bytes:
-    return body + hmac.digest(key, SUMMARY_FORMAT + body, "sha256")[:_TAG_BYTES]
+    return (body + hmac.digest(key, _FORMATS[len(body)] + body, "sha256"))[:SUMMARY_BYTES]

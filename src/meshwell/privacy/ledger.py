@@ -117,6 +117,17 @@ class SpendLedger:
             self.used_watermarks_s,
         )
 
+    def is_loss_proved(self, summary: LedgerSummary) -> bool:
+        """An exhausted process advances neither its watermarks nor its spend."""
+        stored = self.stored
+        return summary.is_ahead(stored) or (
+            summary.is_later(stored) and self._has_lost_cap(summary)
+        )
+
+    def _has_lost_cap(self, summary: LedgerSummary) -> bool:
+        is_edited = self.stored.epsilon_cap not in (0, self.draft.epsilon_cap)
+        return summary.mu_squared_cap < self._mu_squared_cap and not is_edited
+
     def merge_summary(self, summary: LedgerSummary, rollback_id: int) -> None:
         """Undercut nothing of a lost process, and give up the rows that it may have claimed."""
         draft, stored, used_times_s = self.draft, self.stored, summary.used_watermarks_s
@@ -128,8 +139,7 @@ class SpendLedger:
             used_times_s = until_s, until_s, used_times_s[-1]  # Ids may return as another kind.
             self.update_draft(lost_until_s=max(until_s, draft.lost_until_s or 0.0))
             self._unfenced_producers.discard(ALL_PRODUCERS)
-            is_edited = stored.epsilon_cap not in (0, draft.epsilon_cap)
-            if summary.mu_squared_cap < self._mu_squared_cap and not is_edited:
+            if self._has_lost_cap(summary):
                 self.update_draft(lost_mu_squared_cap=summary.mu_squared_cap)
         watermarks_s = tuple(map(max, stored.watermarks_s, used_times_s))
         offset = max(stored.round_offset, summary.round_offset)
