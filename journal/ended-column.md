@@ -9,3 +9,8 @@
 **Still open.** While the first late reports of such rows come in, the level is about 0.8: the filters start the value at 0, and overstate how much of it they have learned. A cross of the column has no single missing value.
 
 **Test.** `test_column_that_ends_keeps_the_level`.
+
+## The first version crashed on feeds without an ordinary row
+
+**Found by** `tests/audit/test_canaries.py` and an independent tester. With only one merchant's flood, the mean had no weights, so the refit raised, also at every later start. Such a field now gets 0.
+`tests/local_model/test_degenerate_feeds.py` fits 2,400 feeds of few or equal rows.
