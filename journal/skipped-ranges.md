@@ -51,3 +51,6 @@ equals a plain crash. The only safe answer drops every report whose spread spans
 An independent tester showed that `meshwell restore` fences every later report of an earlier transaction, although the waiting transactions are shared. A neighbor's snapshot fell to 0.8 of the rate for one label delay.
 The skipped ranges would show that those transactions entered, but not that their reports did not. Take two runs with one backup. In one, the lost process got a report of the id and shared it; in the other, it got none.
 After the restore, a report with a later `reported_at` arrives, as from a restamped dispute file or a second stage of the dispute. Disk, clocks and summaries are equal in both runs, and sharing it is a leak in the first.
+
+An independent reader showed that this is no impossibility. The leaking run needs a report that returns with a later `reported_at`, which the proof's assumption 4 excludes, and which an
+undeclared loss shares anyway. Under the assumptions, the skipped ranges suffice for the transactions that entered before the backup. So the fence is a choice for privacy, and the bug is open.
