@@ -19,6 +19,16 @@ would keep the entries of two rows, which reveal almost as much.
 
 **Test.** `test_model_history_keeps_no_erased_features` in `tests/operations/test_forget.py`.
 
+**Two regressions,** which another independent tester found:
+
+- An entry of 450 rows has all indexes of almost any ordinary row. Erasing one card that was never scored left 15 of 60
+  requests reproducible. Now an entry stays if one of its fields has 16 or more indexes, because it then mixes at least
+  16 rows. The number is a judgement, not a privacy bound: such an entry still shows that some row had a rare value.
+  Padding an entry would need parameters that were not stored. The test above has such an entry.
+- One damaged page of the file made every `forget` fail before its commit. Now the other stores are erased, and each run
+  exits with status 1 until the file is deleted. A full disk still fails before the commit, so that a rerun finds the
+  rows. Test: `test_damaged_model_history_does_not_prevent_the_erasure`.
+
 **What remains.**
 
 - A row that was scored but never stored with those features. Nothing links its entry to an id or a card.

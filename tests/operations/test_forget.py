@@ -317,6 +317,7 @@ def test_model_history_keeps_no_erased_features(history):
     records.append(records[0]._replace(model_id="earlier", indexes=records[0].indexes[:-2]))
     kept_records = (
         create_record("kept", kept[:1]),
+        ModelRecord("many", "", 1, np.arange(count, dtype="<u2").tobytes(), bytes(4 * count)),
         ModelRecord("all", "", 1, None, bytes(4 * count)),
     )
     with contextlib.closing(ModelHistory(history.directory / "models.sqlite", 1 << 30)) as models:
@@ -329,6 +330,20 @@ def test_model_history_keeps_no_erased_features(history):
         for record in kept_records:
             parameters = models.read_parameters(record.model_id, count)
             assert np.isfinite(parameters).sum() == len(record.parameters) // 4
+
+
+@pytest.mark.parametrize("page_index", [0, 1, 2, 5])
+def test_damaged_model_history_does_not_prevent_the_erasure(history, page_index):
+    path, warnings = history.directory / "models.sqlite", []
+    with contextlib.closing(ModelHistory(path, 1 << 30)) as models:
+        models.add_records([ModelRecord("all", "", 1, None, bytes(8_000))])
+    with path.open("r+b") as file:
+        file.seek(1_024 * page_index)
+        file.write(bytes(1_024))
+    erasures = [history.erase_card(LocalFileSystem(), warnings.append) for _ in range(2)]
+    assert [x.found_card_count for x in erasures] == [1, 0]
+    assert all(x.is_model_history_damaged for x in erasures)
+    assert "models.sqlite" in warnings[-1]
 
 
 def test_ids_are_not_sorted_again_for_each_part(tmp_path, monkeypatch):

@@ -43,6 +43,7 @@ class Erasure(NamedTuple):
     lost_transaction_count: int
     lost_history_row_count: int
     lost_waiting_counts: Counter[RowKind]
+    is_model_history_damaged: bool = False
 
 
 def _remove_rows(data: bytes, dtype: np.dtype[np.void], column: str, values: KeyArray) -> bytes:

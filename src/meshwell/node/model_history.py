@@ -5,7 +5,7 @@ import operator
 import os
 import sqlite3
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from functools import reduce
 from pathlib import Path
@@ -19,6 +19,9 @@ from meshwell.storage.errors import convert_os_errors
 
 FORMAT_VERSION = 1
 PAGE_BYTES = 1_024  # A commit writes at least three pages.
+# A record with so many indexes in one field mixes at least so many rows. Such a record also has all
+# indexes of many rows that it never scored.
+MIN_MIXED_ROW_COUNT = 16
 # `indexes` is null in a complete model.
 _SCHEMA = f"""
 PRAGMA page_size = {PAGE_BYTES};
@@ -37,6 +40,10 @@ _LIST_QUERY = """
 SELECT model_id, model, time_s FROM models WHERE indexes IS NULL AND time_s < ?
 ORDER BY rowid DESC LIMIT ?
 """
+
+
+class DamagedHistoryError(StorageError):
+    """The file's content is unusable, so a retry fails too."""
 
 
 class ModelRecord(NamedTuple):
@@ -103,8 +110,8 @@ class ModelHistory:
             rows = database.execute(_LIST_QUERY, (before_s, count))
             return [dict(zip(ModelRecord._fields, row, strict=False)) for row in rows]
 
-    def erase_rows(self, rows: Collection[Sequence[int]], field_sizes: Sequence[int]) -> None:
-        """Delete each incomplete record that has all parameter indexes of one of `rows`.
+    def erase_rows(self, rows: Collection[Sequence[int]], field_sizes: Sequence[int]) -> int:
+        """Delete each record of few rows that has all indexes of one of `rows`. Return their count.
 
         A copy replaces the file, because its free pages have deleted records. The caller syncs the
         directory.
@@ -118,17 +125,20 @@ class ModelHistory:
 
         def has_erased_row(data: bytes) -> bool:
             matches = defaultdict[int, int](int)  # It lacks the fields that were appended since.
+            index_counts = Counter[int]()
             for index in np.frombuffer(data, "<u2").tolist():
                 if index < len(fields):  # A restore may have removed an appended field.
                     matches[fields[index]] |= bitmaps.get(index, 0)
-            return reduce(operator.and_, matches.values(), -1) > 0
+                    index_counts[fields[index]] += 1
+            is_mixed = max(index_counts.values(), default=0) >= MIN_MIXED_ROW_COUNT
+            return not is_mixed and reduce(operator.and_, matches.values(), -1) > 0
 
         copy_path = self._path.with_name(f"{self._path.name}.new")
         with self._open_transaction() as database:
             database.create_function("has_erased_row", 1, has_erased_row)
-            database.execute(
+            deleted_count = database.execute(
                 "DELETE FROM models WHERE indexes NOT NULL AND has_erased_row(indexes)"
-            )
+            ).rowcount
             database.commit()
             for path in self._path.parent.glob(f"{copy_path.name}*"):  # with its journal
                 path.unlink()
@@ -139,6 +149,7 @@ class ModelHistory:
             with copy_path.open("rb") as file:
                 os.fsync(file.fileno())
             copy_path.replace(self._path)
+        return deleted_count
 
     def close(self) -> None:
         database, self._database = self._database, None
@@ -158,4 +169,6 @@ class ModelHistory:
                 yield self._database
         except (sqlite3.Error, OSError, ValueError, IndexError, TypeError) as error:
             self.close()
-            raise StorageError(f"cannot use the model history {self._path}: {error}") from None
+            is_retryable = isinstance(error, sqlite3.OperationalError | OSError)
+            error_type = StorageError if is_retryable else DamagedHistoryError
+            raise error_type(f"cannot use the model history {self._path}: {error}") from None

@@ -23,7 +23,7 @@ from meshwell.features.spelling import DecimalMark
 from meshwell.features.transactions import IdRule, compute_earlier_id_hash
 from meshwell.local_features.rows import compute_keyed_hashes
 from meshwell.node.daemon import recover_learner
-from meshwell.node.model_history import ModelHistory
+from meshwell.node.model_history import DamagedHistoryError, ModelHistory
 from meshwell.node.served_models import HISTORY_FILE_NAME
 from meshwell.operations.data_checks import FILE_SYSTEM, check_owner, check_user
 from meshwell.paths import is_present
@@ -126,19 +126,33 @@ def _commit_erasure(
                 records[index] = replace(record, deferred_counts=counts)
         _report_lost_rows(erasure, on_warning)
         # After the commit, a repeated command would not find the rows' features.
-        if erasure.parameter_indexes and file_system.has_file(
-            path := directory / HISTORY_FILE_NAME
-        ):
-            with closing(ModelHistory(path, 0)) as history:
-                history.erase_rows(erasure.parameter_indexes, spec.field_sizes)
+        if file_system.has_file(path := directory / HISTORY_FILE_NAME):
+            erasure = _erase_model_history(path, spec, erasure, on_warning)
             file_system.sync_directory(directory)
         replace_batch_log(file_system, directory, data, map(encode_log_record, records))
         return erasure
 
 
+def _erase_model_history(
+    path: Path, spec: FeatureSpec, erasure: Erasure, on_warning: Callable[[str], object]
+) -> Erasure:
+    """A damaged history does not prevent the erasure from the other stores."""
+    try:
+        with closing(ModelHistory(path, 0)) as history:
+            if count := history.erase_rows(erasure.parameter_indexes, spec.field_sizes):
+                on_warning(f"{count} entries of {path} are deleted, with their scores' parameters")
+    except DamagedHistoryError as error:
+        on_warning(str(error))
+        return erasure._replace(is_model_history_damaged=True)
+    return erasure
+
+
 def _report_lost_rows(erasure: Erasure, on_warning: Callable[[str], object]) -> None:
     if count := erasure.lost_transaction_count:
-        on_warning(f"up to {count} stored transactions were lost to damage; resend them")
+        on_warning(
+            f"up to {count} stored transactions were lost to damage; resend them, with a "
+            "producer id that starts with resend-"
+        )
     if count := erasure.lost_history_row_count:
         on_warning(f"up to {count} rows of the card history were lost to damage")
     if count := erasure.lost_waiting_counts.total():

@@ -41,6 +41,11 @@ def command(card_ids: tuple[str, ...], transaction_ids: tuple[str, ...], config_
             "the card history was damaged, so rows of these cards may remain, and --card can no "
             "longer find them; pass the ids of their transactions with --transaction"
         )
+    if erasure.is_model_history_damaged:
+        raise MeshwellError(
+            "the model history is damaged, and may still have the features of these rows; delete "
+            "models.sqlite* in the data directory, which ends the reproduction of earlier scores"
+        )
 
 
 def _read_ids() -> list[str]:
