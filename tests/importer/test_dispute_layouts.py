@@ -6,9 +6,10 @@ from zoneinfo import ZoneInfo
 
 import pytest
 
-from meshwell.features import InvalidInputError, LabelCode, RowEncoder, RowKind
+from meshwell.features import BENCHMARK_FEATURES, InvalidInputError, LabelCode, RowEncoder, RowKind
 from meshwell.importer import ReadOptions, read_file
 from tests.features.samples import SPEC, format_csv, format_json_lines
+from tests.node.support import generate_rows
 
 REPORT = {"transaction_id": "t-1", "reported_at": "2026-12-20T10:11:12Z"}
 CHICAGO = ZoneInfo("America/Chicago")
@@ -124,3 +125,38 @@ def test_body_that_lost_its_line_breaks_is_refused():
     text = format_csv([{"reason": "lost"} | REPORT | {"note": "x"}] * 2)
     with pytest.raises(InvalidInputError, match="--data-binary"):
         encode_reports("".join(text.splitlines()), "text/csv")
+
+
+@pytest.mark.parametrize(
+    "footer", ["Page 1", "#END", "#rowcount=50", "Generated 20270110", "Exported:2027-01-10"]
+)
+def test_short_line_is_an_id_only_if_it_is_written_like_one(read_reports, footer):
+    text = f"transaction_id,reported_at,reason\ntxn:1,2026-12-20T10:11:12Z,\n{footer}\n"
+    assert read_reports(text).row_count == 1
+    encode_reports(text, "text/csv")
+    with pytest.raises(InvalidInputError, match="line 3"):
+        read_reports(text.replace(footer, "txn:2"))
+    with pytest.raises(InvalidInputError):
+        encode_reports(text.replace(footer, "txn:2"), "text/csv")
+
+
+def test_summary_above_the_header_is_no_first_header(write_input):
+    row = generate_rows(1, 0)[0] | {"event_time": "2026-12-20T10:11:12Z"}
+    path = write_input("Date,Transactions,Amount\n2026-12-20,1,12.50\n\n" + format_csv([row]))
+    assert read_file(path, BENCHMARK_FEATURES, ReadOptions()).batch.row_count == 1
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "refused_name"),
+    [
+        ("Chargeback Fee", "15.00", "Filing Time"),
+        ("Case No", "1001", "Filing Time"),
+        ("Last Name", "Won", "Stage Name"),
+        ("Resolution Due Date", "2027-02-20", "Withdrawn Date"),
+    ],
+)
+def test_unrelated_column_is_no_time_or_outcome(read_reports, name, value, refused_name):
+    text = f"Txn ID,Dispute Date,{name}\nt-1,2026-12-20,{value}\n"
+    assert read_reports(text).row_count == 1
+    with pytest.raises(InvalidInputError, match=refused_name):
+        read_reports(text.replace(name, refused_name))

@@ -1,10 +1,11 @@
 """A rerun of `meshwell ingest` leaves the label corrections that came after the first run."""
 
 import json
+from unittest import mock
 
 import pytest
 
-from meshwell.client import Producer
+from meshwell.client import Client, Producer
 from meshwell.importer import label_blocks
 from tests.features.samples import format_csv, format_json_lines
 from tests.importer.test_ingest_with_ids import create_rows
@@ -67,5 +68,33 @@ def test_labelled_file_is_no_live_feed(driver):
 def test_export_that_starts_later_keeps_corrections(driver, last_labels):
     rows = [row | {"is_fraud": 0} for row in create_rows(driver, 30)]
     for export in rows[:20], [rows[15] | {"is_fraud": 1}], rows[10:]:
+        driver.ingest_text(format_csv(export))
+    assert sum(last_labels.values()) == 1
+
+
+def test_added_or_replaced_cards_are_sent(driver, last_labels, monkeypatch):
+    monkeypatch.setattr(Client, "get_local_columns", lambda client: {"card_id": "card"})
+    rows = create_rows(driver, 60)
+    driver.ingest_text(format_csv(rows))
+    for prefix, sent_count in ("account", 60), ("card", 60), ("card", 0):
+        last_labels.clear()
+        cards = ({"card_id": f"{prefix}-{index}"} for index in range(60))
+        driver.ingest_text(format_csv([x | y for x, y in zip(rows, cards, strict=True)]))
+        assert len(last_labels) == sent_count
+
+
+@pytest.mark.xfail(strict=True, reason="The cursor outlives transactions that damage has lost.")
+def test_rerun_sends_the_transactions_that_reports_may_wait_for(driver):
+    driver.ingest_text(text := format_csv(create_rows(driver, 20)))
+    with mock.patch.object(Producer, "send", autospec=True, side_effect=Producer.send) as send:
+        driver.ingest_text(text)
+    assert send.called
+
+
+@pytest.mark.xfail(strict=True, reason="Without a cursor, a rerun looks like a correction.")
+def test_rerun_of_a_file_without_block_cursors_keeps_corrections(driver, last_labels):
+    rows = [row | {"is_fraud": 0} for row in create_rows(driver, 20)]
+    driver.ingest_text(format_csv(rows), "--producer-id", "as-in-0.6.0")
+    for export in [rows[15] | {"is_fraud": 1}], rows:
         driver.ingest_text(format_csv(export))
     assert sum(last_labels.values()) == 1

@@ -127,19 +127,23 @@ class _RecordChecker:
         self._header_width = header_width  # Includes trailing columns without a name.
         self._is_padded, self._skipped_row_count = is_padded, 0
         self.row_width = 0  # That of the first data row.
+        self._first_id: str | None = None
 
     def is_data_record(self, row_index: int, offset: int, record: list[bytes]) -> bool:
         """Return False for a blank row, a repeated header or totals. Refuse a malformed row."""
         cells, header = _decode_cells(record), self._header
         # Scores are matched to rows by their order, so no record with every cell may lack one.
         is_scored = self._schema.kind is None and len(record) >= len(header.cells)
+        first_id = self._first_id if len(record) < len(header.cells) else None
         if cells == header.cells or (
-            not is_scored and (not cells or is_summary_row(cells, header.cells))
+            not is_scored and (not cells or is_summary_row(cells, header.cells, first_id))
         ):
             self._skipped_row_count += 1
             if self._skipped_row_count > MAX_SKIPPED_ROW_COUNT:
                 raise InputTooLargeError(f"more than {MAX_SKIPPED_ROW_COUNT} lines without data")
             return False
+        if self._first_id is None and cells:
+            self._first_id = cells[0]
         # Trailing delimiters count only if every row has them. In one row alone they can be the
         # last, empty cell after an unquoted delimiter has shifted the others.
         fits_header = len(record) >= len(header.cells) and len(cells) <= self._header_width

@@ -55,8 +55,14 @@ def describe_joined_rows(lines: Sequence[str], delimiter: str, column_count: int
     )
 
 
-def is_summary_row(cells: Sequence[str], header: Sequence[str]) -> bool:
-    """Return whether the stripped `cells` are a footer, units, or a label and totals."""
+def is_summary_row(
+    cells: Sequence[str], header: Sequence[str], first_id: str | None = None
+) -> bool:
+    """Return whether the stripped `cells` are a footer, units, or a label and totals.
+
+    For a line that is narrower than the header, pass the first cell of a data row as `first_id`.
+    Its lone cell is then an id only if both have the same punctuation.
+    """
     indexes = [index for index, cell in enumerate(cells) if cell]
     first_cell, *other_cells = (cells[index][:MAX_CELL_LENGTH] for index in indexes)
     is_sparse = 2 * len(indexes) <= len(header)
@@ -76,6 +82,8 @@ def is_summary_row(cells: Sequence[str], header: Sequence[str]) -> bool:
     is_id = _ID_COLUMN_PATTERN.search(
         header[min(indexes[0], len(header) - 1)]
     ) and _LONE_ID_PATTERN.fullmatch(first_cell)
+    if first_id is not None and not indexes[0]:
+        is_id = is_id if re.sub(r"\w", "", first_cell) == re.sub(r"\w", "", first_id) else None
     return (
         not (other_cells or has_delimiters or is_id)
         and len(header) >= MIN_TABLE_WIDTH

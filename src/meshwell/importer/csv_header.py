@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 from typing import NamedTuple
 
-from meshwell.features import InputTooLargeError, InvalidInputError
+from meshwell.features import ID_COLUMN, InputTooLargeError, InvalidInputError
 from meshwell.features.csv_layout import (
     DELIMITERS,
     MAX_TITLE_LINE_COUNT,
@@ -31,6 +31,7 @@ class CsvLayout(NamedTuple):
     header_width: int
     row_width: int
     line_count: int
+    first_id: str | None = None  # The first cell of the first data row.
 
 
 def split_line(line: str, delimiter: str) -> list[str]:
@@ -53,9 +54,10 @@ def find_layout(text: str, names: Sequence[str], options: ReadOptions) -> CsvLay
             header.pop()
         check_quoted_line_breaks(lines[index:line_count], index + 1, delimiter, len(header))
         check_title_rows([split_line(line, delimiter) for line in lines[:index]], header)
-        widths = set(islice(_list_row_widths(reader, header, header_width), 2))
+        rows = list(islice(_list_data_rows(reader, header, header_width), 2))
     except csv.Error as error:
         raise InvalidInputError(f"malformed CSV ({error}); check the quotation marks") from None
+    widths = set(map(len, rows))
     if min(widths, default=0) > header_width and not options.has_trailing_delimiters:
         raise InvalidInputError(
             f"the first rows have {min(widths)} cells, and the header has {header_width}; quote "
@@ -67,7 +69,8 @@ def find_layout(text: str, names: Sequence[str], options: ReadOptions) -> CsvLay
             f"the first rows have {min(widths)} and {max(widths)} cells; quote the cells that "
             "contain a delimiter, and give all rows the same trailing delimiters"
         )
-    return CsvLayout(delimiter, header, header_width, max(widths, default=header_width), line_count)
+    row_width, first_id = max(widths, default=header_width), rows[0][0] if rows else None
+    return CsvLayout(delimiter, header, header_width, row_width, line_count, first_id)
 
 
 def check_quoted_line_breaks(
@@ -113,10 +116,15 @@ def _find_header_line(
             "first line is not a JSON object"
         )
     header_index, delimiter = max(ratings, key=ratings.__getitem__)
+    id_keys = set(options.list_column_keys([ID_COLUMN]))
     for index in range(header_index - 1):
         first_cells, next_cells = (split_line(line, delimiter) for line in lines[index : index + 2])
+        match_count = ratings.get((index, delimiter), (0,))[0]
+        # A summary has some of the names too, but no ids.
+        has_ids = not id_keys.isdisjoint(map(normalize_column_name, first_cells))
         if (
-            ratings.get((index, delimiter), (0,))[0] > 1
+            match_count > 1
+            and (has_ids or 2 * match_count > ratings[header_index, delimiter][0])
             and len(first_cells) == len(next_cells)
             and any(next_cells)
         ):
@@ -131,10 +139,10 @@ def describe_second_header(line_number: int) -> str:
     )
 
 
-def _list_row_widths(
+def _list_data_rows(
     records: Iterable[list[str]], header: list[str], header_width: int
-) -> Iterator[int]:
-    """Yield the width of each data row that fits the header, apart from trailing delimiters."""
+) -> Iterator[list[str]]:
+    """Yield each data row that fits the header, apart from trailing delimiters."""
     for record in records:
         cells = [cell.strip() for cell in record]
         is_padded = len(cells) >= len(header) and not any(cells[len(header) :])
@@ -144,4 +152,4 @@ def _list_row_widths(
             and cells[: len(header)] != header
             and not is_summary_row(cells, header)
         ):
-            yield len(cells)
+            yield cells

@@ -149,7 +149,7 @@ def _select_data_rows(
     for line_number, row in sorted(rows.items()):
         if not any(row) or is_repeated_header(row, header, line_number):
             skipped_line_numbers.append(line_number)
-        elif is_summary_row(row, header):
+        elif is_summary_row(row, header, layout.first_id if len(row) < len(header) else None):
             summary_line_numbers.append(line_number)
         elif len(row) != layout.row_width:
             defects[line_number] = f"{len(row)} cells, expected {layout.row_width}"

@@ -328,11 +328,8 @@ class FileIngest:
         batch = concatenate_batches(
             [rows.batch, next_rows.slice_rows(0, LOOKAHEAD_ROW_COUNT).batch]
         )
-        row_indexes = list_repeated_windows(self.reader.spec, batch) + [
-            row_index
-            for row_index, sent in list_ordered_overlaps(self.history, self.reader.spec, batch)
-            if sent.producer_id == producer_id and sent.is_covered(sent_count)
-        ]
+        spec = self.reader.spec
+        row_indexes = list_repeated_windows(self.history, spec, batch, producer_id, sent_count)
         if row_indexes:
             line_number = [*rows.line_numbers, *next_rows.line_numbers][min(row_indexes)]
             raise ResumeError(

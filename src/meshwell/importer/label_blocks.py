@@ -15,7 +15,7 @@ import numpy as np
 
 from meshwell.client import Producer
 from meshwell.features import EncodedBatch
-from meshwell.features.batch import IMPORTER_PRODUCER_ID
+from meshwell.features.batch import CARD_COLUMN, IMPORTER_PRODUCER_ID
 from meshwell.importer.chunk import ValidRows
 from meshwell.importer.cursor import DIGEST_LENGTH
 
@@ -66,7 +66,7 @@ def _compare_block(block: Iterable[ValidRows], producer: Producer) -> Iterator[L
             if not part.batch.row_count:
                 continue
             row_count += part.batch.row_count
-            row_hash.update(_pack_rows(part.batch))
+            row_hash.update(_pack_rows(part.batch, _compute_card_marks(part)))
             cursor = f"{row_count} {row_hash.hexdigest()[:DIGEST_LENGTH]}"
             held_batches.append(LabelBatch(part, producer, cursor))
             if row_count >= stored_count:
@@ -75,8 +75,19 @@ def _compare_block(block: Iterable[ValidRows], producer: Producer) -> Iterator[L
     yield from held_batches
 
 
-def _pack_rows(batch: EncodedBatch) -> bytes:
+def _compute_card_marks(rows: ValidRows) -> np.ndarray:
+    """Return 0 for a row without a card, or else 1 or 2, by one bit of the card's hash.
+
+    That shows an added or replaced column, and cannot identify a card after `forget`.
+    """
+    if (column := rows.columns.get(CARD_COLUMN)) is None:
+        return np.zeros(rows.batch.row_count, np.uint8)
+    return np.where(column.codes == 0, 0, 1 + column.codes % 2).astype(np.uint8)
+
+
+def _pack_rows(batch: EncodedBatch, *other_columns: np.ndarray) -> bytes:
     """Return the rows one after another, so that a digest is independent of the chunk sizes."""
     times = np.nan_to_num(batch.event_times).astype("<f8")
     columns = batch.indexes.astype("<u2"), batch.labels, batch.id_hashes.astype("<u8"), times
-    return np.hstack([x.view(np.uint8).reshape(batch.row_count, -1) for x in columns]).tobytes()
+    parts = [x.view(np.uint8).reshape(batch.row_count, -1) for x in (*columns, *other_columns)]
+    return np.hstack(parts).tobytes()

@@ -7,11 +7,14 @@ from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from meshwell.features import EncodedBatch, FeatureSpec, concatenate_batches
 from meshwell.importer.history import IngestHistory, SentBatch
 from meshwell.importer.row_digests import (
+    SPAN_ROW_COUNT,
     Digests,
+    compute_minutes,
     compute_repeat_share,
     compute_row_digests,
     is_sampled,
@@ -94,10 +97,34 @@ def list_ordered_overlaps(
             yield Overlap(int(starts[index]), sent_batch)
 
 
-def list_repeated_windows(spec: FeatureSpec, batch: EncodedBatch) -> list[int]:
-    """Return the row indexes at which a window repeats an earlier one of `batch`."""
-    starts, digests = next(list_windows(spec, batch))
-    return list(np.delete(starts, np.unique(digests, return_index=True)[1]).tolist())
+def list_repeated_windows(
+    history: IngestHistory,
+    spec: FeatureSpec,
+    batch: EncodedBatch,
+    producer_id: str,
+    sent_count: int,
+) -> list[int]:
+    """Return the row indexes at which a window repeats an earlier one of the same file.
+
+    Recurring payments differ only in their times. So a window of `batch` must repeat its minute
+    too, and a recorded one its day, which only the partial windows around it cover.
+    """
+
+    def find_sent_starts(starts: NDArray[np.intp], digests: Digests) -> list[int]:
+        return [
+            int(starts[index])
+            for index, sent in history.find_batches(digests).items()
+            if sent.producer_id == producer_id and sent.is_covered(sent_count)
+        ]
+
+    windows = list_windows(spec, batch)
+    starts, digests = next(windows)
+    _, first_indexes = np.unique(digests + compute_minutes(batch)[starts], return_index=True)
+    row_indexes: list[int] = np.delete(starts, first_indexes).tolist()
+    if sent_starts := find_sent_starts(starts, digests):
+        dated_starts = np.array([x for item in windows for x in find_sent_starts(*item)])
+        row_indexes += [x for x in sent_starts if (abs(dated_starts - x) < SPAN_ROW_COUNT).any()]
+    return row_indexes
 
 
 def list_unordered_overlaps(history: IngestHistory, batch: EncodedBatch) -> Iterator[Overlap]:

@@ -34,9 +34,11 @@ _OTHER_NAME_PATTERN = re.compile(
     r"(?i)^(?!.*(dr[\W_]?cr|cr[\W_]?dr))"
     r".*(card|product|funding|account|acct|payment|method|tender|status|grade|channel)"
 )
-_OUTCOME_NAME_PATTERN = re.compile(
-    r"(?i)retract|withdrawn|reversed|cancell?ed|status|outcome|resolution|disposition|decision"
-)
+# A date states a retraction under "Withdrawn On", but no outcome under "Resolution Due".
+_OUTCOME_NAME_PATTERN = re.compile(r"(?i)status|outcome|resolution|disposition|decision")
+_RETRACTION_NAME_PATTERN = re.compile(r"(?i)retract|withdrawn|reversed|cancell?ed")
+_PERSON_NAME_PATTERN = re.compile(r"(?i)(first|last|given|family|middle|sur|holder)[\W_]?name")
+_DATE_OR_BLANK_PATTERN = r"^(\d+[-/.]\w+[-/.]\d|$)"
 _OUTCOME_PATTERN = r"(?i)^\W*(won|withdrawn|retracted)\W*$"
 
 
@@ -48,8 +50,13 @@ def check_outcomes(
     Which outcomes mean fraud depends on the member's side in the dispute, so none is interpreted.
     """
     for name, cells in unread_columns.items():
-        if retraction_flags is None and _OUTCOME_NAME_PATTERN.search(name):
+        if retraction_flags is None and _RETRACTION_NAME_PATTERN.search(name):
             outcomes = cells.filter(pc.not_equal(cells, ""))
+        elif retraction_flags is None and _OUTCOME_NAME_PATTERN.search(name):
+            is_date = pc.match_substring_regex(cells, _DATE_OR_BLANK_PATTERN)
+            outcomes = cells.filter(pc.invert(is_date))
+        elif _PERSON_NAME_PATTERN.search(name):
+            continue
         else:
             reports = (
                 cells if retraction_flags is None else cells.filter(retraction_flags.codes != 1)

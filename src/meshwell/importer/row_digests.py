@@ -49,7 +49,7 @@ def list_windows(
         ]  # Field 0 is the bias.
         starts, digests = _select_windows(indexes, includes_sample=False)
         for offset in (0, 1, 2) if is_lookup else (1,):
-            yield starts, digests + _compute_minutes(batch)[starts] // (24 * 60) + np.uint64(offset)
+            yield starts, digests + compute_minutes(batch)[starts] // (24 * 60) + np.uint64(offset)
 
 
 def _select_windows(indexes: np.ndarray, includes_sample: bool) -> Windows:
@@ -74,10 +74,10 @@ def _select_windows(indexes: np.ndarray, includes_sample: bool) -> Windows:
 
 def compute_row_digests(batch: EncodedBatch) -> Digests:
     """A digest covers the features and the minute, because a spreadsheet drops the seconds."""
-    return _hash_rows(np.column_stack([_compute_minutes(batch), _hash_rows(batch.indexes)]))
+    return _hash_rows(np.column_stack([compute_minutes(batch), _hash_rows(batch.indexes)]))
 
 
-def _compute_minutes(batch: EncodedBatch) -> NDArray[np.uint64]:
+def compute_minutes(batch: EncodedBatch) -> NDArray[np.uint64]:
     return (np.nan_to_num(batch.event_times) // 60).astype(np.uint64)
 
 

@@ -86,7 +86,8 @@ class IngestSummary:
     def describe_unmatched(self) -> str:
         return (
             f"{self.unmatched_row_count} rows have no transaction in the learner. They are stored, "
-            f"and count once a transaction with the same {ID_COLUMN} is ingested."
+            f"and count once a transaction with the same {ID_COLUMN} is ingested. If the learner "
+            "has lost those, ingest their file again with --producer-id resend-NAME."
         )
 
     def describe_sharing(self, reader: FileReader, is_local_only: bool, is_unfenced: bool) -> str:

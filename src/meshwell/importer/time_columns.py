@@ -131,6 +131,10 @@ def check_unjoined_time(
         if name != EVENT_TIME_COLUMN and normalize_column_name(clock_name) in _TRANSACTION_KEYS:
             continue
         cells = column[:PREVIEW_ROW_COUNT]
+        # Beside a dispute's date, a plain number is more often a fee or a case number.
+        is_named = name == EVENT_TIME_COLUMN or re.search(r"(?i)time|tm$|clock|hh", clock_name)
+        if not (is_named or pc.match_substring_regex(cells, r"(?i)[:m]").true_count):
+            continue
         # A numeric column has lost its leading zeros, but not in every time of day.
         has_hour = pc.match_substring_regex(cells, _CLOCK_PATTERN).true_count
         if has_hour and _has_pattern(cells, rf"{_CLOCK_PATTERN}|^[0-5]?\d([0-5]\d)?$"):

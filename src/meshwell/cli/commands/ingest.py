@@ -132,6 +132,12 @@ def command(
             f"{summary.sent_label_count} labels were ingested from these same rows before, so any "
             "later corrections stand. To state them again, pass a --producer-id."
         )
+    has_ids = ID_COLUMN in reader.column_indexes
+    if summary.duplicate_row_count and has_ids and reader.kind is RowKind.LABELLED:
+        click.echo(
+            f"The labels of {summary.duplicate_row_count} known rows were sent, and replace any "
+            "earlier labels and corrections."
+        )
     if summary.unmatched_row_count:
         click.echo(summary.describe_unmatched())
     click.echo(summary.describe_sharing(reader, local_only, unfence))
