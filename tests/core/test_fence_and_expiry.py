@@ -53,15 +53,16 @@ def test_id_that_arrives_under_a_slow_clock_lasts_its_period(
     assert network.send_rows(network.create_rows([2], math.nan, label)) == FENCED
 
 
-def test_far_future_times_leave_no_lasting_segments(network, monkeypatch):
+@pytest.mark.parametrize("day_count", [60, 120])
+def test_far_future_times_leave_no_lasting_segments(network, monkeypatch, day_count):
     monkeypatch.setattr(id_memory, "FREEZE_ENTRY_COUNT", 1)
-    store = network.restart_learner(0, dispute_horizon_days=60)._gate.scheduler.ids.store
+    store = network.restart_learner(0, dispute_horizon_days=day_count)._gate.scheduler.ids.store
     offsets_s = [years * 365 * DAY_S for years in range(1, 51)]
     network.send_rows(network.create_rows(range(1, 51), offsets_s))
     network.send_rows(network.create_rows([51]))
     network.run_rounds(10)
     (expiry_day,) = {layout.expiry_day for layout in store.list_layouts()}
-    assert expiry_day <= network.now.wall_s / DAY_S + 61
+    assert expiry_day <= network.now.wall_s / DAY_S + day_count + 1
 
 
 @pytest.mark.parametrize("is_clean", [False, True])

@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 
+from meshwell.features import BENCHMARK_FEATURES
+from meshwell.operations.forget import erase_stored_rows
 from meshwell.privacy.deferred_rows import StoredBacklog
+from meshwell.storage import LocalFileSystem
 from tests.core.network import Network
 from tests.core.test_outages import stop_learner
 from tests.core.test_sharing import get_status, list_shared_ids
@@ -105,3 +108,13 @@ def test_raised_delay_does_not_make_an_old_stop_recent(tmp_path, round_count):
     network.restart_learner(0, delay_s=40)
     network.run_rounds(150)
     assert list_shared_ids(network) == [101]
+
+
+def test_erasure_removes_only_its_rows_from_the_backlog(network):
+    ids, directory = np.array(IDS[:50], np.uint64), network.directory / "0/data"
+    erase_stored_rows(LocalFileSystem(), directory, BENCHMARK_FEATURES, ids, ids[:0], None)
+    network.start_learner(0, delay_s=DELAY_S)
+    network.start_learner(1)
+    network.run_rounds(400)
+    assert list_shared_ids(network) == IDS[50:]
+    assert (get_status(network).waiting_row_count, get_status(network).skipped_row_count) == (0, 0)

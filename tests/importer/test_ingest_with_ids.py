@@ -121,7 +121,13 @@ def test_row_without_an_id_is_invalid(driver):
         driver.ingest_text(format_csv([first_row, second_row | {"transaction_id": "NULL"}]))
 
 
-def test_files_without_labels_share_one_producer(driver, monkeypatch):
+PRODUCER_PER_FILE_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each labelled file adds an entry to the producers"
+)
+
+
+@pytest.mark.parametrize("is_labelled", [False, pytest.param(True, marks=PRODUCER_PER_FILE_MARK)])
+def test_files_share_one_producer(driver, monkeypatch, is_labelled):
     producer_ids, send = set(), Producer.send
 
     def record_producer(producer, *arguments):
@@ -130,7 +136,10 @@ def test_files_without_labels_share_one_producer(driver, monkeypatch):
 
     monkeypatch.setattr(Producer, "send", record_producer)
     for row in create_rows(driver, 5):
-        driver.ingest_text(format_csv([row | {"is_fraud": None}]), "--kind", "transactions")
+        if is_labelled:
+            driver.ingest_text(format_csv([row]))
+        else:
+            driver.ingest_text(format_csv([row | {"is_fraud": None}]), "--kind", "transactions")
     assert (len(producer_ids), driver.count_transactions()) == (1, 5)
 
 

@@ -41,12 +41,16 @@ def reload_as_version(member, version):
         *(("0.4.0", names) for names in ["labelled", *PARTLY_LABELLED_NAMES]),
     ],
 )
-def test_history_is_incomplete_until_it_is_resent(release, names):
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_history_is_incomplete_until_it_is_resent(release, names, is_declared):
+    """Release 0.2.0 stored no ids, so an undeclared resend of its rows counts as new rows."""
     member = upgrade_member(release, names)
     member.send_rows(*(rows.select_rows(slice(100)) for rows in get_batches(names)))
     assert member.load_state(member.model.encode_state()).model.is_history_incomplete
-    assert not member.resend_rows(*get_batches(names)).model.is_history_incomplete
-    assert not member.load_state(member.model.encode_state()).model.is_history_incomplete
+    (member.resend_rows if is_declared else member.send_rows)(*get_batches(names))
+    expected = release == "0.2.0" and not is_declared
+    assert member.model.is_history_incomplete == expected
+    assert member.load_state(member.model.encode_state()).model.is_history_incomplete == expected
 
 
 @pytest.mark.parametrize("version", [3, 4])

@@ -37,6 +37,14 @@ def test_named_fault_breaks_no_promise(name):
     assert check_liveness(simulation.settings, faults, reports, 230) == []
 
 
+@pytest.mark.parametrize("name", ["pause", "suspend"])
+def test_pause_that_freezes_the_heartbeat_breaks_no_promise(monkeypatch, name):
+    """These scenarios draw an odd slot, whose simulated heartbeat makes the pause a stall."""
+    frozen_heartbeat = property(lambda _: (-np.inf, -np.inf), lambda *_: None)
+    monkeypatch.setattr(Learner, "heartbeat_s", frozen_heartbeat, raising=False)
+    test_named_fault_breaks_no_promise(name)
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_random_faults_break_no_promise(seed):
     assert random_seeds.run_seed(seed, max_recovery_rounds=150).violations == []
