@@ -15,7 +15,9 @@ or is a memory image that the learner promises to detect. `W` is the warm-up.
 | A restart skips the waiting rows of a member that has never agreed on a time. | The downtime was short. | Both own clocks missed a minute, in which another process shared. No stored time shows that. |
 | After a crash or a pause, a late producer's backlog is not shared. | The ids are new. | The disk is an image from 5 s earlier. Its original shared those ids, with [later times](later-instants.md#ranges-from-before-a-pause). |
 
-The first four hold for any learner that shares within `W` of a heal. A longer wait would move the limit, and not remove it. [The best lead](long-waits.md#a-crash-skipped-the-whole-backlog) for that was not built.
+The first four hold for any learner that shares within `W` of a heal. A longer wait would move the limit, and not remove it.
+But as a tester pointed out, they force only a part of the loss: the downtime's rows, and the oldest that run B's watermarks can reach, at ten times the downtime. **Skipping the rest of a longer backlog is an open bug.**
+It needs a gap in the middle of a catch-up. [The best lead](long-waits.md#a-crash-skipped-the-whole-backlog) for that was not built.
 
 One case is no impossibility. If the last agreed time is under 4 s after genesis, a restart skips all waiting rows, although only those until the end of the first downtime are at risk.
 It needs a fault in an alliance's first 7 s, and is not fixed.

@@ -54,6 +54,11 @@ A forward step of the later clock before the first agreed reading now counts as 
 The cost: the repair of a slow clock in that time restarts the warm-up, and the uptime until then counts as downtime.
 Test: `test_image_from_before_the_first_neighbor_with_a_frozen_uptime_repeats_no_row`.
 
+## A resumed image had no warm-up
+
+An independent tester showed that an image which had detected its gap shared rows at once. A quick start from its original's disk then shared them again, against lemma 6.
+A pause or a jump now starts a new warm-up, in which rows wait. Test: `test_quick_start_repeats_no_row_of_an_image_that_detected_its_gap`.
+
 ## The phase under overload
 
 These changes made `test_skipped_rounds_move_no_schedule` fail. On 24 seeds, the earlier code reached its limit of one round in 10, and the new code in 12.

@@ -122,3 +122,18 @@ def test_image_from_an_isolation_repeats_no_row(tmp_path, round_count, advanced_
     image.run_rounds(300)
     assert image.shared_rows
     assert not set(original.shared_rows) & set(image.shared_rows)
+
+
+def test_quick_start_repeats_no_row_of_an_image_that_detected_its_gap(tmp_path):
+    """The image runs for 10 s, within a warm-up of the original's stop."""
+    original, image = networks = [start_network(tmp_path / name, 90)[0] for name in "ab"]
+    for network in networks:
+        restart_learner(network, True, 0, 150)
+    original.run_rounds(50)
+    resume_image(image, original, "all")  # at the moment of the original's clean stop
+    for network in networks:
+        network.shared_rows.clear()
+    image.run_rounds(50)
+    restart_learner(original, True, 10, 200)
+    assert original.shared_rows
+    assert not set(original.shared_rows) & set(image.shared_rows)

@@ -103,7 +103,7 @@ class WarmUp:
         A pause may be a resumed memory image, whose original needed a whole warm-up only after its
         start or its last `hold_rows`. So that is when the downtime of a pause begins.
         """
-        self._restart_from_hold()
+        self._restart_warm_up()
         if self._uptime_s and not self._latest_s:
             downtime_s = monotonic_s - self._start_monotonic_s - self._held_uptime_s
             self._idle_duration_s += min(downtime_s, self._max_downtime_s)
@@ -226,14 +226,15 @@ class WarmUp:
         is_long &= self._blocked_duration_s >= min(min_lag_s, MAX_WARM_UP_S)
         return is_long and lag_s < self._max_lag_s - now.tolerance_s
 
-    def _restart_from_hold(self) -> None:
-        """Continue after a pause or a jump as a new process would from the last `hold_rows`."""
+    def _restart_warm_up(self) -> None:
+        """After a pause or a jump, act as a new process, which may continue from a hold."""
         held_times_s, self._held_times_s = self._held_times_s, None
         if held_times_s and self._hold_monotonic_s > self._start_monotonic_s + self._uptime_s:
             (self._stop_s, self._stop_row_s), self._idle_start_s = held_times_s
+        if self._is_over:
             self._earlier_end_s = max(self._earlier_end_s, self._latest_s)
             self._idle_duration_s = self._held_uptime_s = 0.0
-            self._is_over = self._is_start_logged = False
+            self._is_over, self._is_start_logged, self.is_lagging = False, False, True
 
     def _subtract_idle_duration(self, now: RoundTime) -> float:
         """Return an earlier start, unless a warm-up fits between the idle periods."""
