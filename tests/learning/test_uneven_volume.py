@@ -57,8 +57,11 @@ def test_three_members_learn_within_100_s_of_their_first_rows(idle_round_count):
 
 
 def test_backlog_of_two_members_at_four_times_their_declared_rates_is_learned():
-    workload = IntervalWorkload(8, 0, has_drift=False)
-    workload.rates, workload.declared_rates = np.repeat([8_000, 1e-9], [2, 6]), np.full(8, 2_000.0)
-    live_share = measure_gain_share(workload, range(100, 600), 1_100)
-    partition = create_partition([[0, 1], list(range(2, 8))], 95, 510)
-    assert measure_gain_share(workload, range(100, 600), 1_100, partition) > live_share / 2
+    """One run's share of the live gain is between 0.05 and 0.95, depending on the seed."""
+    partition, shares = create_partition([[0, 1], list(range(2, 8))], 95, 510), []
+    for seed in range(4):
+        workload = IntervalWorkload(8, seed, has_drift=False)
+        workload.rates = np.repeat([8_000, 1e-9], [2, 6])
+        workload.declared_rates = np.full(8, 2_000.0)
+        shares += [measure_gain_share(workload, range(100, 600), 1_100, x) for x in ((), partition)]
+    assert np.mean(shares[1::2]) > np.mean(shares[::2]) / 2
