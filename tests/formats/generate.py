@@ -27,7 +27,7 @@ from tests import waiting
 from tests.cli.members import MemberGroup, wait_for_full_mesh, wait_until
 from tests.features.samples import format_csv
 
-SAMPLE_DIRECTORY = Path(__file__).parent / "v5"
+SAMPLE_DIRECTORY = Path(__file__).parent / "v6"
 VERSION_1_FEATURES = FeatureSpec(
     "is_fraud",
     (

@@ -38,7 +38,7 @@ from tests.operations.ledgers import read_records
 BATCHES = CHECKPOINT_BATCHES + LOG_BATCHES
 
 
-@pytest.fixture(params=["v1", "v2", "v3", "v3-striped", "v4", "v5"])
+@pytest.fixture(params=["v1", "v2", "v3", "v3-striped", "v4", "v5", "v6"])
 def sample_directory(request):
     return SAMPLE_DIRECTORY.with_name(request.param)
 
