@@ -1,5 +1,8 @@
 """Rows teach about as much after an idle period, or as a backlog, as they do when they are live."""
 
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+
 import numpy as np
 import pytest
 
@@ -56,12 +59,23 @@ def test_three_members_learn_within_100_s_of_their_first_rows(idle_round_count):
     assert np.mean(shares) > 0.4
 
 
+def measure_backlog_shares(seed):
+    """Return the gain shares of live rows, and of the same rows as a partition's backlog."""
+    workload = IntervalWorkload(8, seed, has_drift=False)
+    workload.rates, workload.declared_rates = np.repeat([8_000, 1e-9], [2, 6]), np.full(8, 2_000.0)
+    partition = create_partition([[0, 1], list(range(2, 8))], 95, 510)
+    return [measure_gain_share(workload, range(100, 600), 1_100, x) for x in ((), partition)]
+
+
+@pytest.mark.timeout(1_800)  # 20 simulations take about 6 minutes of CPU time.
 def test_backlog_of_two_members_at_four_times_their_declared_rates_is_learned():
     """One run's share of the live gain is between 0.05 and 0.95, depending on the seed."""
-    partition, shares = create_partition([[0, 1], list(range(2, 8))], 95, 510), []
-    for seed in range(4):
-        workload = IntervalWorkload(8, seed, has_drift=False)
-        workload.rates = np.repeat([8_000, 1e-9], [2, 6])
-        workload.declared_rates = np.full(8, 2_000.0)
-        shares += [measure_gain_share(workload, range(100, 600), 1_100, x) for x in ((), partition)]
-    assert np.mean(shares[1::2]) > np.mean(shares[::2]) / 2
+    with ProcessPoolExecutor(4, multiprocessing.get_context("spawn")) as pool:
+        live_share, share = np.mean(list(pool.map(measure_backlog_shares, range(10))), axis=0)
+    assert share > live_share / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has 0.3 of the live gain")
+def test_backlog_of_seed_0_is_learned():
+    live_share, share = measure_backlog_shares(0)
+    assert share > live_share / 2
