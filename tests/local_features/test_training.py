@@ -150,3 +150,18 @@ def test_ids_that_return_after_three_weeks_change_no_label(tmp_path):
         results.append((member.model.get_status().fitted_fraud_count, member.score_rows(later)))
     assert results[1][0] == results[0][0] == earlier["is_fraud"].sum()
     assert np.corrcoef(results[0][1], results[1][1])[0, 1] > 0.97
+
+
+@pytest.mark.parametrize("kind", [RowKind.TRANSACTIONS, RowKind.LABELLED])
+def test_statements_joined_to_copies_without_a_time_reach_the_resent_rows(tmp_path, kind):
+    member, earlier = Member(tmp_path), create_history()[0]
+    omitted = ["card_id", "event_time", "device_score"]
+    member.send_rows(select_rows(earlier, slice(None), omitted), kind)
+    member.send_rows(earlier, kind, test_learner.RESEND_PRODUCER_PREFIX)
+    if kind == RowKind.TRANSACTIONS:
+        member.send_reports(earlier)
+    member.send_reports(select_rows(earlier, slice(None, None, 2)), is_retracted=True)
+    member.write_checkpoint()
+    member.restart_learner()
+    member.model.update_model()
+    assert member.model.get_status().fitted_fraud_count == earlier["is_fraud"][1::2].sum()

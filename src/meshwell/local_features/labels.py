@@ -70,7 +70,8 @@ class LabelTable:
 
     def merge_statements(self, new: bytes, first_day: int) -> Callable[[], None]:
         """Any thread may call this with a copy of `self.new`. The result applies the merge."""
-        rows = np.frombuffer(self.merged + new, STATEMENT_DTYPE)
+        rows = np.frombuffer(self.merged + new, STATEMENT_DTYPE).copy()
+        rows["time_s"][rows["time_s"] < 0] = np.nan  # The join has `-arrival_s` for a missing time.
         updates = rows[is_update := rows["code"] == LabelCode.TRANSACTION]
         rows = rows[~is_update]
         updates = updates[updates["id"].argsort(kind="stable")]
