@@ -8,6 +8,7 @@ import pytest
 from meshwell.features.batch import RESEND_PRODUCER_PREFIX
 from meshwell.local_features import model
 from meshwell.local_features.coverage import find_covered_days
+from meshwell.local_features.history import HISTORY_FEATURES
 from tests.local_features import test_learner
 from tests.local_features.histories import DAY_S
 from tests.local_features.test_learner import (
@@ -99,3 +100,19 @@ def test_resend_that_adds_the_first_cards_is_indexed_before_any_fit(tmp_path, mo
         member.restart_learner()
         member.send_rows(select_rows(later, rows), producer_id=RESEND_PRODUCER_PREFIX)
     assert member.model.get_status().history_row_count == len(later["hour"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="coverage counts whole UTC days")
+def test_gap_between_two_covered_days_is_no_idle_time(tmp_path):
+    earlier, gaps_s = create_history()[0], []
+    end_s = (earlier["event_time"][-1] // DAY_S - 1) * DAY_S
+    earlier = select_rows(earlier, earlier["event_time"] < end_s)
+    is_before_gap = earlier["event_time"] < end_s - 10 * 3_600
+    for gap_day_count in 0, 1:  # from 14:00 to 14:00
+        member = Member(tmp_path / str(gap_day_count))
+        member.send_rows(shift_rows(earlier, -gap_day_count * is_before_gap))
+        batch = member.encode_rows(select_rows(earlier, ~is_before_gap), None)
+        rows = member.model._select_card_rows(member.model._create_queries(batch, 2e9))
+        features, _ = member.model._history.compute_features(rows)
+        gaps_s.append(features[:, HISTORY_FEATURES.index("gap_s")])
+    assert np.median(np.nan_to_num(gaps_s[1] - gaps_s[0])) < 3 * 3_600
