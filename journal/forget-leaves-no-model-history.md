@@ -36,3 +36,7 @@ would keep the entries of two rows, which reveal almost as much.
   makes the published anchors fail. Keeping the record's hash in its place keeps them valid, but that is again a hash of
   the row, which someone with the row can confirm. So no edit both keeps the anchors and removes the hash.
 - A row that is dated over a day ahead is stored without its card, so `--card` misses it. A strict xfail shows it.
+
+A third tester found two more holes. An entry of only the erased card's 30 rows counted as mixed, so only other rows' indexes count now; an erasure of thousands of cards
+therefore deletes more entries. SQLite reports a failed read as damage, after which a repeated command succeeded and kept the features. A marker file now keeps the failure.
+Tests: `test_model_history_keeps_no_erased_features` and `test_repeated_erasure_fails_after_a_failed_read_of_the_model_history`.

@@ -38,3 +38,6 @@ B needs one whole delay of rows skipped. So the leak follows from those two prom
 
 The mildest is a notice period of a day, or of the delay if that is longer. Lowering a delay would take that long, and only a longer downtime would skip one more delay of rows.
 It was not built, because a member that corrects a mistyped delay would have to wait for it. This is a choice between two goals, and no impossibility.
+
+A second independent reader narrowed three more arguments. That of the late producer's backlog depends on the proof's exception for earlier times, so it is a choice, and it omits reports
+that were already due. That of the new member's reboot holds only if an absent median counts as a right clock. That of the receipt rules out only an exact one.

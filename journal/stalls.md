@@ -35,14 +35,16 @@ The same holds for a SIGSTOP that reaches both processes, and for a jump of the 
 ## A standby during a stall
 
 The heartbeat does not show that no second copy ran. That is as for an isolated learner, and the manual excludes both. But the earlier rule happened to cover a standby that replaced a stopped learner.
-To keep that where it is possible, a stall becomes a pause once a neighbor returns the summary of a later process. **If no neighbor does, the rows of the gap are now shared twice, where they used to be skipped.**
-No rule has both: a stall without a standby looks the same as one with a standby whose neighbors conceal it.
+To keep that where it is possible, a stall becomes a pause once a neighbor returns the summary of a later process.
+That did not suffice. An independent tester stopped a learner, ran a standby for 45 s, restarted the neighbors and continued the learner: 3,900 of 6,000 rows were shared twice, and none under 0.6.0.
+No rule has both: a stall without a standby looks the same as one with a standby whose neighbors conceal it. Privacy comes first, so **a stall of over 15 s, the longest warm-up, is a pause**.
+In a shorter one, a standby with a full warm-up shares nothing. Without that limit, stalls of 30 and 90 s lose no row; their tests are expected failures.
 
 ## Cost
 
 One more process per learner, without memory of its own. It took 77 us per reading on a busy virtual machine, or 0.03 ms per round. Tools that add up the resident memory of processes count the learner's twice.
 
-Four real learners at 1,500 rows/s lost no row and no sum to SIGSTOPs of 3.3, 5 and 30 s, to 20 quick restarts, or to a stop of both processes for 3 s. A stop of both for 8 s counted as a pause.
+Four real learners at 1,500 rows/s lost no row and no sum to SIGSTOPs of 3.3 and 5 s (and 30 s, without the limit of 15 s), to 20 quick restarts, or to a stop of both processes for 3 s. A stop of both for 8 s counted as a pause.
 The limit applies to the time between two rounds, so a freeze of 3.1 to 3.4 s can exceed it.
 
 **Tests.** `tests/core/test_stalls.py` and `tests/node/test_heartbeat.py`. The simulator gives every second machine a heartbeat.
@@ -57,7 +59,7 @@ Test: `test_image_from_before_the_first_neighbor_with_a_frozen_uptime_repeats_no
 ## A resumed image had no warm-up
 
 An independent tester showed that an image which had detected its gap shared rows at once. A quick start from its original's disk then shared them again, against lemma 6.
-A pause or a jump now starts a new warm-up, in which rows wait. Test: `test_quick_start_repeats_no_row_of_an_image_that_detected_its_gap`.
+A pause or a jump now starts a new warm-up, in which rows wait. With four freezes of 4.5 s, that raised the skipped rows from 2,914 to 5,979 of 8,000; skipped and discarded ones together stayed equal (one run each). Test: `test_quick_start_repeats_no_row_of_an_image_that_detected_its_gap`.
 
 ## The phase under overload
 

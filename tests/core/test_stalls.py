@@ -57,7 +57,10 @@ def test_pause_under_the_limit_loses_nothing_in_any_step(tmp_path):
     assert (list_shared_ids(network), count_lost_rows(network)) == (ids, (0, 0))
 
 
-@pytest.mark.parametrize("gap_s", [4, 30, 90])
+LONG_STALL = pytest.mark.xfail(strict=True, reason="a standby may have shared the gap's rows")
+
+
+@pytest.mark.parametrize("gap_s", [4, 14, *(pytest.param(x, marks=LONG_STALL) for x in (30, 90))])
 def test_stall_with_a_heartbeat_loses_nothing(tmp_path, gap_s):
     network, ids = start_network(tmp_path, 40)
     stall_learner(network, round(gap_s / ROUND_INTERVAL_S), (-60, gap_s))
@@ -65,26 +68,35 @@ def test_stall_with_a_heartbeat_loses_nothing(tmp_path, gap_s):
     assert (list_shared_ids(network), count_lost_rows(network)) == (ids, (0, 0))
 
 
-@pytest.mark.parametrize("heartbeat_s", [None, (-60, 0), (-60, 26), (4, 30), (30, 30)], ids=str)
+@pytest.mark.parametrize("heartbeat_s", [None, (-60, 0), (-60, 8), (4, 12), (12, 12)], ids=str)
 def test_gap_in_the_heartbeat_is_a_pause(tmp_path, heartbeat_s):
     network, _ = start_network(tmp_path, 60)
     shared_count = len(network.shared_rows)
-    stall_learner(network, 150, heartbeat_s)
+    stall_learner(network, 60, heartbeat_s)
     network.run_rounds(300)
-    assert list_shared_ids(network)[shared_count] > shared_count + 30 * ROWS_PER_S
+    assert list_shared_ids(network)[shared_count] > shared_count + 12 * ROWS_PER_S
     assert all(count_lost_rows(network))
+
+
+@pytest.mark.parametrize("gap_s", [16, 30])
+def test_stall_that_outlasts_the_warm_up_of_a_standby_is_a_pause(tmp_path, gap_s):
+    network, _ = start_network(tmp_path, 60)
+    shared_count = len(network.shared_rows)
+    stall_learner(network, round(gap_s / ROUND_INTERVAL_S), (-60, gap_s))
+    network.run_rounds(300)
+    assert list_shared_ids(network)[shared_count] > shared_count + gap_s * ROWS_PER_S
 
 
 def test_standby_that_a_neighbor_reports_turns_a_stall_into_a_pause(tmp_path):
     network, _ = start_network(tmp_path, 60)
     learner, shared_count = network.learners[0], len(network.shared_rows)
     summary = learner._gate.ledger.create_summary()
-    stall_learner(network, 150, (-60, 30))
+    stall_learner(network, 60, (-60, 12))
     network.run_rounds(10)  # before a new link
     now_s = network.now.wall_s
-    learner.receive_summary(summary._replace(process_start_s=now_s - 30, agreed_time_s=now_s - 5))
+    learner.receive_summary(summary._replace(process_start_s=now_s - 12, agreed_time_s=now_s - 5))
     network.run_rounds(300)
-    assert list_shared_ids(network)[shared_count] > shared_count + 30 * ROWS_PER_S
+    assert list_shared_ids(network)[shared_count] > shared_count + 12 * ROWS_PER_S
 
 
 @pytest.mark.parametrize("seed", range(2))

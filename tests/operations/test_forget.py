@@ -27,7 +27,7 @@ from meshwell.local_features.rows import compute_keyed_hashes
 from meshwell.local_model.sample import compute_keys
 from meshwell.native._encoder import compute_id_hash
 from meshwell.native._storage import unpack_table
-from meshwell.node.model_history import ModelHistory, ModelRecord
+from meshwell.node.model_history import DamagedHistoryError, ModelHistory, ModelRecord
 from meshwell.operations.forget import erase_stored_rows
 from meshwell.privacy import row_buffer
 from meshwell.storage import LocalFileSystem, StorageError, transaction_store
@@ -314,6 +314,7 @@ def test_model_history_keeps_no_erased_features(history):
     erased, kept, count = history.erased_rows, history.kept_rows, BENCHMARK_FEATURES.parameter_count
     records = [create_record(f"only-{index}", [row]) for index, row in enumerate(erased[:96])]
     records.append(create_record("mixed", [kept[0], erased[1]]))
+    records.append(create_record("only erased rows", erased[:96]))
     records.append(records[0]._replace(model_id="earlier", indexes=records[0].indexes[:-2]))
     kept_records = (
         create_record("kept", kept[:1]),
@@ -344,6 +345,17 @@ def test_damaged_model_history_does_not_prevent_the_erasure(history, page_index)
     assert [x.found_card_count for x in erasures] == [1, 0]
     assert all(x.is_model_history_damaged for x in erasures)
     assert "models.sqlite" in warnings[-1]
+
+
+def test_repeated_erasure_fails_after_a_failed_read_of_the_model_history(history):
+    with contextlib.closing(ModelHistory(history.directory / "models.sqlite", 1 << 30)) as models:
+        models.add_records([ModelRecord("all", "", 1, None, bytes(8_000))])
+    with mock.patch.object(ModelHistory, "erase_rows", side_effect=DamagedHistoryError("EIO")):
+        history.erase_card(LocalFileSystem())
+    assert history.erase_card(LocalFileSystem()).is_model_history_damaged
+    for path in history.directory.glob("models.sqlite*"):
+        path.unlink()
+    assert not history.erase_card(LocalFileSystem()).is_model_history_damaged
 
 
 def test_ids_are_not_sorted_again_for_each_part(tmp_path, monkeypatch):

@@ -14,6 +14,7 @@ from meshwell.gossip.link import SILENCE_TIMEOUT_TICKS
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import RoundTime
 from meshwell.privacy.deferred_rows import MAX_DEFERRED_CYCLE_COUNT
+from meshwell.privacy.warm_up import MAX_WARM_UP_S
 
 
 def _compute_tolerance_s(round_interval_s: float) -> float:
@@ -136,11 +137,15 @@ class AgreedClock:
         return RoundTime(time_s, start_s, True, is_resumed, self.tolerance_s, early_start_s)
 
     def _detect_gap(self, monotonic_s: float) -> None:
-        """A long gap between rounds is a stall if the heartbeat covers it, or else a pause."""
+        """A long gap between rounds is a stall if the heartbeat covers it, or else a pause.
+
+        In a gap of over a warm-up, a standby may have taken over and shared rows, so it is a pause.
+        """
         round_s, self._round_monotonic_s = self._round_monotonic_s, monotonic_s
         if monotonic_s - round_s > self._max_gap_s:
             self.has_gap, (first_s, last_s) = True, self._heartbeat_s
-            if max(first_s - round_s, monotonic_s - last_s) > self._max_gap_s:
+            is_covered = max(first_s - round_s, monotonic_s - last_s) <= self._max_gap_s
+            if not is_covered or monotonic_s - round_s > MAX_WARM_UP_S:
                 self._is_paused = True
             else:
                 self._has_stalled, self._stall_round_count = True, SILENCE_TIMEOUT_TICKS + 1

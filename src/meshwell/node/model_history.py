@@ -19,8 +19,8 @@ from meshwell.storage.errors import convert_os_errors
 
 FORMAT_VERSION = 1
 PAGE_BYTES = 1_024  # A commit writes at least three pages.
-# A record with so many indexes in one field mixes at least so many rows. Such a record also has all
-# indexes of many rows that it never scored.
+# A record with so many indexes in one field, beside those of the erased rows, mixes at least so
+# many other rows. Such a record also has all indexes of many rows that it never scored.
 MIN_MIXED_ROW_COUNT = 16
 # `indexes` is null in a complete model.
 _SCHEMA = f"""
@@ -129,7 +129,7 @@ class ModelHistory:
             for index in np.frombuffer(data, "<u2").tolist():
                 if index < len(fields):  # A restore may have removed an appended field.
                     matches[fields[index]] |= bitmaps.get(index, 0)
-                    index_counts[fields[index]] += 1
+                    index_counts[fields[index]] += index not in bitmaps
             is_mixed = max(index_counts.values(), default=0) >= MIN_MIXED_ROW_COUNT
             return not is_mixed and reduce(operator.and_, matches.values(), -1) > 0
 

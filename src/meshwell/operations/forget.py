@@ -136,15 +136,20 @@ def _commit_erasure(
 def _erase_model_history(
     path: Path, spec: FeatureSpec, erasure: Erasure, on_warning: Callable[[str], object]
 ) -> Erasure:
-    """A damaged history does not prevent the erasure from the other stores."""
+    """A damaged history does not prevent the erasure from the other stores.
+
+    SQLite also takes a failed read for damage. A repeated command would then succeed without the
+    rows' features, so a marker file keeps the failure until the operator deletes both.
+    """
+    marker_path = path.with_name(f"{path.name}.damaged")
     try:
         with closing(ModelHistory(path, 0)) as history:
             if count := history.erase_rows(erasure.parameter_indexes, spec.field_sizes):
                 on_warning(f"{count} entries of {path} are deleted, with their scores' parameters")
     except DamagedHistoryError as error:
         on_warning(str(error))
-        return erasure._replace(is_model_history_damaged=True)
-    return erasure
+        marker_path.touch(0o600)
+    return erasure._replace(is_model_history_damaged=is_present(marker_path))
 
 
 def _report_lost_rows(erasure: Erasure, on_warning: Callable[[str], object]) -> None:
