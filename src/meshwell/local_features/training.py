@@ -76,6 +76,7 @@ class FeatureTable:
         self._fields = [
             i for i, x in fields.items() if len(x.columns) == 1 and i != self.merchant_field
         ]
+        self.field_count = len(self._fields)  # The first features are those of the fields.
         is_category = [not (fields[i].edges or fields[i].format == "hour") for i in self._fields]
         is_category += [column_type == "category" for _, column_type in layout.columns]
         self.category_indexes = np.flatnonzero(is_category)
@@ -266,7 +267,8 @@ def fit_trees(
 
     The offsets stand in for the local model, whose weights depend on the time of the fit. In place
     of its merchant terms and its level, they have terms for the frauds that were known at each
-    row's time, and for its period.
+    row's time, and for its period. The bins of each field's feature get terms with only
+    OFFSET_RIDGE, since the trees would add again whatever the local model shrinks less.
     """
     sample = sampler.take_sample()
     if has_cards := bool(sample.rows["has_card"].sum() > MIN_CARD_SHARE * len(sample.rows)):
@@ -287,7 +289,8 @@ def fit_trees(
     edges = find_edges(values, np.where(labels, 1 / labels.sum(), 1 / (~labels).sum()))
     yield
     bins = find_bins(values, edges)
-    context = 2 * periods + find_resent_rows(rows), *bins[:, -MERCHANT_FEATURE_COUNT:].T // 4
+    offset_bins = np.delete(bins, np.s_[table.field_count : -MERCHANT_FEATURE_COUNT], 1)
+    context = 2 * periods + find_resent_rows(rows), *offset_bins.T // 4
     fields = np.delete(indexes, [0, merchant_field], 1).T.astype(int)
     groupings = [*((x, OFFSET_RIDGE) for x in context), *((x, FIELD_RIDGE) for x in fields)]
     offsets = np.full(len(rows), np.log(weights @ labels / weights.sum()))
