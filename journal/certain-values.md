@@ -16,3 +16,6 @@ Frauds of a flood or burst count only for its source. Five legitimate rows after
 Release 0.5.0 was about 0.035 ahead, so this recovers about two fifths. A terminal that was legitimate for most of the history is not covered, since the counts are for all time.
 
 **Test.** `tests/local_model/test_certain_values.py`.
+
+**Its cost at a high fraud rate.** The first version searched the sample once per value. At a rate of 0.5 most values qualify, and a study's test went from 103 s to over 600 s.
+One pass now groups the rows by value.

@@ -31,7 +31,7 @@ def compute_bias_bounds(rows: TrainingSet, values: Float32Array) -> tuple[float,
     is_newest &= periods == PERIOD_COUNT - 1
 
     def sum_periods(terms: Float64Array) -> Float64Array:
-        return np.append(np.bincount(periods, terms, PERIOD_COUNT), terms @ is_newest)
+        return np.append(np.bincount(periods, terms, PERIOD_COUNT), terms[is_newest].sum())
 
     exposures = frauds + controls
     expected = exposures * apply_sigmoid(rows.compute_logits(values))
@@ -60,14 +60,21 @@ def raise_certain_values(
     is_counted |= rows.is_ordinary[rows.is_fraud, None]
     sums = np.bincount(indexes.ravel(), (is_counted * counts[:, None]).ravel(), len(values))
     rates = sums / (np.maximum(sums, row_counts) + PRIOR_FRAUD_COUNT)
-    for index in np.flatnonzero((sums > MAX_INDEPENDENT_FRAUD_COUNT) & (rates > MIN_CERTAIN_RATE)):
-        recent = recent_start + np.flatnonzero((rows.indexes[recent_start:] == index).any(1))
+    is_certain = (sums > MAX_INDEPENDENT_FRAUD_COUNT) & (rates > MIN_CERTAIN_RATE)
+    # At a high fraud rate most values are certain, so one pass groups the rows of all.
+    row_numbers, fields = is_certain[rows.indexes[recent_start:]].nonzero()
+    keys = rows.indexes[recent_start + row_numbers, fields]
+    order = keys.argsort(kind="stable")
+    certain_indexes, starts = np.unique(keys[order], return_index=True)
+    groups = np.split(recent_start + row_numbers[order], starts)[1:]
+    for index, recent in zip(certain_indexes, groups, strict=True):
         exposures, is_fraud = rows.counts[recent] * rows.maturities[recent], rows.is_fraud[recent]
         # Legitimate rows after its last fraud may show that the frauds have ended.
         if (
             is_fraud.any()
             and exposures[np.flatnonzero(is_fraud)[-1] :][1:].sum() < PRIOR_FRAUD_COUNT
         ):
-            rate = min(rates[index], np.average(is_fraud, weights=exposures))
-            logit = np.average(values[rows.indexes[recent]].sum(1), weights=exposures)
+            shares = exposures / exposures.sum()
+            rate = min(rates[index], shares[is_fraud].sum())
+            logit = (shares * values[rows.indexes[recent]].sum(1)).sum()
             values[index] += max(0.0, math.log(rate / (1 - rate)) - logit)
