@@ -91,3 +91,13 @@ def test_heartbeat_ends_with_the_learner(start_program, is_killed):
     process.kill() if is_killed else process.stdin.close()
     assert process.wait() == -signal.SIGKILL * is_killed
     wait_until(lambda: read_status(pid, "State") in (None, "Z"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing restarts the heartbeat")
+def test_heartbeat_continues_after_its_process_was_killed(start_program):
+    process, pid = start_program(60)
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: read_status(pid, "State") in (None, "Z"))
+    kill_s = time.monotonic()
+    time.sleep(2)
+    assert read_heartbeat(process)[1] > kill_s
