@@ -152,3 +152,8 @@ give 0.65 of 0.5.0's time. Half also needs the third row to be native.
 One run on a shared machine cannot separate two designs that differ by 0.005. The question for more machines: over three seeds, each on four hosts of 8 cores, how far are certified versions from the merge? [certified-versions.md](certified-versions.md) has the answer. The question is asked again for each revision of that design, on new seeds.
 
 The same runs answer whether a longer period between updates keeps the gain share at 600 members, which 64 simulated ones cannot show.
+
+## Overload and the disk, before and after
+
+The development machine is shared, so it cannot answer these questions for one otherwise idle machine of 32 cores. How do the main job, 1,000 learners and 1,500 learners run at `85ff0c8a`,
+and after the changes to overload, the writes and the round? In which seconds do the slowest acknowledgements fall, and what does the disk do in them? What does each change gain by itself at those sizes?
