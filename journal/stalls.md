@@ -37,8 +37,14 @@ The same holds for a SIGSTOP that reaches both processes, and for a jump of the 
 The heartbeat does not show that no second copy ran. That is as for an isolated learner, and the manual excludes both. But the earlier rule happened to cover a standby that replaced a stopped learner.
 To keep that where it is possible, a stall becomes a pause once a neighbor returns the summary of a later process.
 That did not suffice. An independent tester stopped a learner, ran a standby for 45 s, restarted the neighbors and continued the learner: 3,900 of 6,000 rows were shared twice, and none under 0.6.0.
-No rule has both: a stall without a standby looks the same as one with a standby whose neighbors conceal it. Privacy comes first, so **a stall of over 15 s, the longest warm-up, is a pause**.
-In a shorter one, a standby with a full warm-up shares nothing. Without that limit, stalls of 30 and 90 s lose no row; their tests are expected failures.
+No rule has both: a stall without a standby looks the same as one with a standby whose neighbors conceal it. Privacy comes first, so **a stall that outlasts the warm-up is a pause**.
+In a shorter one, a standby shares nothing. Without that limit, stalls of 30 and 90 s lose no row; their tests are expected failures.
+
+The limit was first a constant 15 s. An independent reviewer saw that a share delay under 17 s shortens the standby's warm-up, and that no test ran a standby.
+`test_stalled_learner_repeats_no_row_of_a_standby` does. With the constant, 6 of its 20 cases shared rows twice, at delays of 3 to 10 s.
+The cost: with a share delay under 5.4 s, as in the benchmark, every gap of over 3.4 s is a pause again.
+
+A gap within a cycle and the clocks' tolerance is never examined. A standby's warm-up fits into one only with a share delay under 3.4 s, or rounds of over 2.1 s. That remains a case of two copies that never meet.
 
 ## Cost
 

@@ -118,9 +118,9 @@ class Network:
         sequence = self.learners[slot].get_producer(producer_id).next_sequence
         return astuple(self.submit_batch(slot, sequence, rows, producer_id, **options))[3:7]
 
-    def start_learner(self, slot, **settings):
+    def start_learner(self, slot, directory=None, **settings):
         self._start_count += 1
-        directory = self.directory / str(slot)
+        directory = directory or self.directory / str(slot)
         store = self.stores[slot] = LearnerStore(LocalFileSystem(), directory / "data")
         learner_settings = self.create_settings(slot, **settings)
         store.detect_disk_loss(directory / "started", learner_settings, self.now.wall_s)

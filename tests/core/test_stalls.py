@@ -87,6 +87,35 @@ def test_stall_that_outlasts_the_warm_up_of_a_standby_is_a_pause(tmp_path, gap_s
     assert list_shared_ids(network)[shared_count] > shared_count + gap_s * ROWS_PER_S
 
 
+@pytest.mark.parametrize("delay_s", [3, 5, 10, 16, 60])
+@pytest.mark.parametrize("gap_s", [4.4, 8, 14, 30])
+def test_stalled_learner_repeats_no_row_of_a_standby(tmp_path, delay_s, gap_s):
+    """The neighbors restart before the stall ends, so none of them reports the standby."""
+    network = Network(tmp_path, 3)
+    network.restart_learner(0, delay_s=delay_s)
+    network.run_rounds(30)
+    ids = np.arange(1, 3_001)
+    assert network.send_rows(network.create_rows(ids, ids / 50))[0] == len(ids)
+    network.run_rounds(round((delay_s + 17) / ROUND_INTERVAL_S))
+    copy, start_s = network.copy_disk(0), network.time_s
+    learner, store = network.learners.pop(0), network.stores.pop(0)
+    network._interfaces[0].drop_connections(True)
+    network.start_learner(0, directory=copy, delay_s=delay_s)
+    shared_count = len(network.shared_rows)
+    network.run_rounds(round(gap_s / ROUND_INTERVAL_S))
+    if gap_s >= min(delay_s, 17) + 3:
+        assert len(network.shared_rows) > shared_count
+    network.kill_learner(0)
+    for slot in (1, 2):
+        network.restart_learner(slot)
+    network.learners, network.stores[0] = {0: learner, **network.learners}, store
+    learner.heartbeat_s = start_s - 60, network.time_s
+    network.run_rounds(400)
+    shared_ids = list_shared_ids(network)
+    assert shared_ids[-1] == ids[-1]
+    assert len(set(shared_ids)) == len(shared_ids)
+
+
 def test_standby_that_a_neighbor_reports_turns_a_stall_into_a_pause(tmp_path):
     network, _ = start_network(tmp_path, 60)
     learner, shared_count = network.learners[0], len(network.shared_rows)

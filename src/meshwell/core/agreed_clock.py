@@ -14,7 +14,6 @@ from meshwell.gossip.link import SILENCE_TIMEOUT_TICKS
 from meshwell.learning.schedule import CYCLE_ROUND_COUNT
 from meshwell.privacy import RoundTime
 from meshwell.privacy.deferred_rows import MAX_DEFERRED_CYCLE_COUNT
-from meshwell.privacy.warm_up import MAX_WARM_UP_S
 
 
 def _compute_tolerance_s(round_interval_s: float) -> float:
@@ -58,7 +57,7 @@ class AgreedClock:
         self._idle_offset_s = now.wall_s - now.monotonic_s  # the later one, until it is agreed
         self._is_paused = self.has_gap = False  # until the next `read_time`
         self._has_stalled, self._stall_round_count = False, 0
-        self._heartbeat_s = -math.inf, -math.inf
+        self._heartbeat_s, self._warm_up_s = (-math.inf, -math.inf), 0.0
 
     @property
     def is_after_stall(self) -> bool:
@@ -77,8 +76,10 @@ class AgreedClock:
         time_s = self._genesis_time_s + (schedule_round - 1) * self.round_interval_s
         self._stored_offset_s = max(self._stored_offset_s, time_s - now.monotonic_s)
 
-    def record_round(self, now: Instant, heartbeat_s: tuple[float, float]) -> None:
-        self._heartbeat_s = heartbeat_s
+    def record_round(
+        self, now: Instant, heartbeat_s: tuple[float, float], warm_up_s: float
+    ) -> None:
+        self._heartbeat_s, self._warm_up_s = heartbeat_s, warm_up_s
         self._stall_round_count -= self.is_after_stall
         self._detect_gap(now.monotonic_s)
 
@@ -145,7 +146,7 @@ class AgreedClock:
         if monotonic_s - round_s > self._max_gap_s:
             self.has_gap, (first_s, last_s) = True, self._heartbeat_s
             is_covered = max(first_s - round_s, monotonic_s - last_s) <= self._max_gap_s
-            if not is_covered or monotonic_s - round_s > MAX_WARM_UP_S:
+            if not is_covered or monotonic_s - round_s > self._warm_up_s:
                 self._is_paused = True
             else:
                 self._has_stalled, self._stall_round_count = True, SILENCE_TIMEOUT_TICKS + 1

@@ -57,7 +57,7 @@ class WarmUp:
         self._start_monotonic_s = self._wall_s = 0.0
         self._earlier_end_s, self._first_stop_s = earlier_end_s, first_stop_s
         self._duration_s = self._latest_s = self._row_s = 0.0
-        self._min_duration_s, self._max_lag_s = MAX_WARM_UP_S, max_lag_s
+        self.min_duration_s, self._max_lag_s = MAX_WARM_UP_S, max_lag_s
         self._is_over = self._is_start_logged = False
         self._hold_monotonic_s = -math.inf  # until which the last `hold_rows` applies
         self._held_uptime_s = 0.0  # at that call
@@ -115,7 +115,7 @@ class WarmUp:
             downtime_s = max(0.0, min(durations_s)) * is_same_boot
             self._idle_duration_s += min(downtime_s, stop.max_downtime_s)
             self._max_downtime_s = max(downtime_s, stop.max_downtime_s)
-            if downtime_s >= self._min_duration_s > 0:  # Only later downtimes can still be short.
+            if downtime_s >= self.min_duration_s > 0:  # Only later downtimes can still be short.
                 elapsed_s = self._idle_duration_s + self._max_downtime_s
                 self._min_start_s = max(self._idle_start_s, self._min_start_s) + elapsed_s
                 self._idle_duration_s = self._max_downtime_s = 0.0
@@ -155,7 +155,7 @@ class WarmUp:
     def set_share_delay(self, min_share_delay_s: float, tolerance_s: float) -> None:
         """The warm-up ends before any row from after the start is due."""
         self._duration_s = min(MAX_WARM_UP_S, max(0.0, min_share_delay_s - tolerance_s))
-        self._min_duration_s = min(self._min_duration_s, self._duration_s)
+        self.min_duration_s = min(self.min_duration_s, self._duration_s)
 
     def advance_time(self, now: RoundTime, reserved_s: float | None = math.inf) -> WindowTime:
         """Call with each agreed time, before `compute_row_time`.
@@ -239,12 +239,12 @@ class WarmUp:
     def _subtract_idle_duration(self, now: RoundTime) -> float:
         """Return an earlier start, unless a warm-up fits between the idle periods."""
         start_s = now.start_s - self._idle_duration_s
-        end_s = max(self._idle_start_s, self._min_start_s) + self._min_duration_s
+        end_s = max(self._idle_start_s, self._min_start_s) + self.min_duration_s
         return start_s if start_s - now.tolerance_s < end_s else now.start_s
 
     def _is_quick(self, now: RoundTime) -> bool:
         start_s = self._subtract_idle_duration(now)
-        return start_s - now.tolerance_s < self._idle_start_s + self._min_duration_s
+        return start_s - now.tolerance_s < self._idle_start_s + self.min_duration_s
 
     def _select_row_start_s(self, now: RoundTime) -> float:
         return self._stop_row_s if self._is_quick(now) else self._subtract_idle_duration(now)
