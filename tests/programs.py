@@ -8,11 +8,15 @@ import psutil
 import pytest
 
 
+def skip_outside_ci(reason):
+    (pytest.fail if os.environ.get("CI") else pytest.skip)(reason)
+
+
 def find_program(name):
     """Return the program's path. Without it the test fails in CI and is skipped elsewhere."""
     path = shutil.which(name)
     if path is None:
-        (pytest.fail if os.environ.get("CI") else pytest.skip)(f"{name} is not installed")
+        skip_outside_ci(f"{name} is not installed")
     return path
 
 

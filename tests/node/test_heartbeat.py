@@ -1,23 +1,30 @@
 """The heartbeat continues while only the learner is stopped, and shows any gap of its own."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
+from unittest import mock
 
+import psutil
 import pytest
 
+from meshwell.node import heartbeat
+from tests.node.support import connect_api, find_learner_pid, read_events, run_cluster
+
 PROGRAM = """
-import os, sys
+import contextlib, sys
 from meshwell.native._system import read_heartbeat
 from meshwell.node import heartbeat
 
 heartbeat.HEARTBEAT_INTERVAL_S, heartbeat.compute_max_gap_s = 0.01, float
-with heartbeat.run_heartbeat(sys.argv[1]) as pid:
-    print(pid, flush=True)
+with contextlib.closing(heartbeat.Heartbeat(sys.argv[1])) as process:
+    print(process.pid, flush=True)
     for line in sys.stdin:
+        process.restart_process(heartbeat.EventLog("member"))
         print(*read_heartbeat(), flush=True)
 """
 
@@ -93,11 +100,41 @@ def test_heartbeat_ends_with_the_learner(start_program, is_killed):
     wait_until(lambda: read_status(pid, "State") in (None, "Z"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing restarts the heartbeat")
-def test_heartbeat_continues_after_its_process_was_killed(start_program):
+def test_restarted_heartbeat_covers_no_earlier_time(start_program):
     process, pid = start_program(60)
+    read_new_heartbeat(process)
     os.kill(pid, signal.SIGKILL)
     wait_until(lambda: read_status(pid, "State") in (None, "Z"))
     kill_s = time.monotonic()
-    time.sleep(2)
-    assert read_heartbeat(process)[1] > kill_s
+    assert read_new_heartbeat(process)[0] > kill_s
+
+
+def test_failed_restart_is_logged_and_repeated():
+    log = mock.Mock()
+    with contextlib.closing(heartbeat.Heartbeat(0.2)) as process:
+        os.kill(process.pid, signal.SIGKILL)
+        wait_until(lambda: read_status(process.pid, "State") == "Z")
+        with mock.patch.object(heartbeat, "start_heartbeat", side_effect=BlockingIOError):
+            process.restart_process(log)
+        for _ in range(2):
+            process.restart_process(log)
+    names = [call.args[1] for call in log.write_event.call_args_list]
+    assert names == ["heartbeat_failed", "heartbeat_restarted"]
+
+
+def test_learner_restarts_its_killed_heartbeat(tmp_path):
+    with run_cluster(tmp_path, 2) as cluster:
+        member = cluster.members[0]
+        learner = psutil.Process(find_learner_pid(member))
+        with connect_api(member) as connection:
+            for count in 1, 2:
+                (child,) = learner.children()
+                child.kill()
+                wait_until(lambda n=count: len(read_events(member, "heartbeat_restarted")) == n)
+            connection.sendall(b"invalid\r\n\r\n")
+            while connection.recv(4_096):  # It times out if the child has a copy of the socket.
+                pass
+        (child,) = learner.children()
+        assert child.status() != psutil.STATUS_ZOMBIE
+        learner.kill()
+        wait_until(lambda: read_status(child.pid, "State") in (None, "Z"))

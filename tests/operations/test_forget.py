@@ -7,6 +7,7 @@ import json
 import random
 import re
 import shutil
+import sqlite3
 import struct
 import time
 from collections import Counter
@@ -306,11 +307,12 @@ def test_erasure_that_commits_on_a_nearly_full_disk_completes(tmp_path):
     assert outcomes == {"refused", "erased"}
 
 
-def test_model_history_keeps_no_erased_features(history):
-    def create_record(model_id, rows):
-        indexes = np.unique(ENCODER.encode_rows(rows, None).indexes).astype("<u2")
-        return ModelRecord(model_id, "local", 1.0, indexes.tobytes(), bytes(4 * len(indexes)))
+def create_record(model_id, rows):
+    indexes = np.unique(ENCODER.encode_rows(rows, None).indexes).astype("<u2")
+    return ModelRecord(model_id, "local", 1.0, indexes.tobytes(), bytes(4 * len(indexes)))
 
+
+def test_model_history_keeps_no_erased_features(history):
     erased, kept, count = history.erased_rows, history.kept_rows, BENCHMARK_FEATURES.parameter_count
     records = [create_record(f"only-{index}", [row]) for index, row in enumerate(erased[:96])]
     records.append(create_record("mixed", [kept[0], erased[1]]))
@@ -347,15 +349,67 @@ def test_damaged_model_history_does_not_prevent_the_erasure(history, page_index)
     assert "models.sqlite" in warnings[-1]
 
 
-def test_repeated_erasure_fails_after_a_failed_read_of_the_model_history(history):
-    with contextlib.closing(ModelHistory(history.directory / "models.sqlite", 1 << 30)) as models:
-        models.add_records([ModelRecord("all", "", 1, None, bytes(8_000))])
+@pytest.mark.parametrize("has_learner_run", [False, True])
+@pytest.mark.parametrize("deleted_pattern", ["models.sqlite*", "models.sqlite"])
+def test_repeated_erasure_fails_after_a_failed_read_of_the_model_history(
+    history, deleted_pattern, has_learner_run
+):
+    def add_model():
+        with contextlib.closing(ModelHistory(history.directory / "models.sqlite", 1 << 30)) as x:
+            x.add_records([ModelRecord("all", "", 1, None, bytes(8_000))])
+
+    add_model()
     with mock.patch.object(ModelHistory, "erase_rows", side_effect=DamagedHistoryError("EIO")):
         history.erase_card(LocalFileSystem())
+    add_model()
     assert history.erase_card(LocalFileSystem()).is_model_history_damaged
-    for path in history.directory.glob("models.sqlite*"):
+    (history.directory / "models.sqlite-wal").write_bytes(b"features")
+    for path in history.directory.glob(deleted_pattern):
         path.unlink()
+    if has_learner_run:
+        add_model()
     assert not history.erase_card(LocalFileSystem()).is_model_history_damaged
+    assert len(list(history.directory.glob("models.sqlite*"))) == has_learner_run
+    add_model()
+    assert not history.erase_card(LocalFileSystem()).is_model_history_damaged
+
+
+@pytest.mark.parametrize(
+    ("option", "row_count", "has_card_history"),
+    [("id", 20_000, False), ("id", 20_000, True), ("card", 60_000, True)],
+)
+def test_large_erasure_keeps_the_model_history_of_other_rows(
+    tmp_path, option, row_count, has_card_history
+):
+    def set_cards(rows):
+        """All rows get the same values, because the default features do not identify a card."""
+        return [row | {"card_id": f"c{index % 200}"} for index, row in enumerate(rows)]
+
+    network, directory = Network(tmp_path, 2, has_transactions=False), tmp_path / "0" / "data"
+    network.restart_learner(0, **SETTINGS | ({} if has_card_history else {"card_key": b""}))
+    network.run_rounds(60)
+    rows = set_cards(create_rows(range(row_count), network.now.wall_s))
+    rows = [
+        x | {"amount": y["amount"]} for x, y in zip(rows, generate_rows(row_count), strict=True)
+    ]
+    for start in range(0, row_count, 10_000):
+        network.send_rows(encode_rows(rows[start:][:10_000], RowKind.TRANSACTIONS))
+    stop_learner(network)
+    records = [
+        create_record(f"other-{seed}", set_cards(generate_rows(count, seed)))
+        for seed, count in enumerate(10 * [30, 100, 450, 2_000], 10**6)
+    ]
+    card_records = [create_record(f"card-{index}", rows[index::200]) for index in range(20)]
+    ids = np.array([compute_id_hash(row["transaction_id"]) for row in rows], np.uint64)
+    cards = np.array([compute_id_hash(f"c{index}") for index in range(200)], np.uint64)
+    hashes = (ids, ids[:0]) if option == "id" else (ids[:0], compute_keyed_hashes(cards, KEY))
+    with contextlib.closing(ModelHistory(directory / "models.sqlite", 1 << 30)) as models:
+        models.add_records(records + card_records * has_card_history)
+    erasure = erase_stored_rows(LocalFileSystem(), directory, BENCHMARK_FEATURES, *hashes, None)
+    assert erasure.found_transaction_count == row_count
+    with contextlib.closing(sqlite3.connect(directory / "models.sqlite")) as database:
+        model_ids = {model_id for (model_id,) in database.execute("SELECT model_id FROM models")}
+    assert model_ids == {record.model_id for record in records}
 
 
 def test_ids_are_not_sorted_again_for_each_part(tmp_path, monkeypatch):

@@ -3,23 +3,50 @@
 import contextlib
 import os
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
 import pytest
 
+import meshwell
 from meshwell.config.member_edits import update_member_file
 from tests.cli.members import MESHWELL, MemberGroup, run_meshwell, wait_until
 from tests.node.support import generate_rows
+from tests.programs import find_program, skip_outside_ci
 
 USER_ID, GROUP_ID = 12_345, 2_000
-USER_COMMAND = ["setpriv", f"--reuid={USER_ID}", f"--regid={GROUP_ID}", "--clear-groups", *MESHWELL]
+USER_OPTIONS = [f"--reuid={USER_ID}", f"--regid={GROUP_ID}", "--clear-groups"]
+USER_COMMAND = ["setpriv", *USER_OPTIONS, *MESHWELL]
+
+
+def require_other_user(path=meshwell.__file__, command=USER_COMMAND):
+    """Only a lack of permission skips the test. Any other failure of `command` fails it."""
+    if os.geteuid():
+        skip_outside_ci("only root can change its user")
+    probe = [sys.executable, "-c", "import sys; open(sys.argv[1])", path]  # runs no project code
+    subprocess.run(probe, cwd="/", check=True)
+    if subprocess.run([find_program("setpriv"), *USER_OPTIONS, *probe], cwd="/").returncode:
+        skip_outside_ci(f"another user cannot start {sys.executable}, or cannot read {path}")
+    subprocess.run([*command, "--version"], cwd="/", check=True)
+
+
+@pytest.mark.parametrize("is_ci", [False, True])
+def test_only_an_unreadable_installation_is_skipped(tmp_path, monkeypatch, is_ci):
+    require_other_user()
+    monkeypatch.setenv("CI", "true" * is_ci)
+    outcomes = pytest.skip.Exception, pytest.fail.Exception, subprocess.CalledProcessError
+    (path := tmp_path / "private").touch(0o600)
+    with pytest.raises(outcomes) as unreadable:
+        require_other_user(path)
+    with pytest.raises(outcomes) as broken:
+        require_other_user(command=["false"])
+    assert (unreadable.type, broken.type) == (outcomes[is_ci], outcomes[2])
 
 
 @pytest.fixture
 def group():
-    if os.geteuid() or subprocess.run([*USER_COMMAND, "--version"], cwd="/").returncode:
-        pytest.skip("another user cannot run this installation")
+    require_other_user()
     with (
         tempfile.TemporaryDirectory() as name,  # Only root can enter `tmp_path`.
         contextlib.closing(MemberGroup(Path(name))) as group,

@@ -3,7 +3,7 @@
 The id memory and the ledger stay as they are. They alone keep a row from being shared twice.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import chain
 from typing import NamedTuple, TypeVar
@@ -38,7 +38,7 @@ class Erasure(NamedTuple):
     checkpoint: Checkpoint
     found_card_count: int
     found_transaction_count: int
-    parameter_indexes: set[tuple[int, ...]]  # of each erased row
+    parameter_indexes: list[set[tuple[int, ...]]]  # of each erased row, by card
     # The rows of damaged blocks that no parity restores. The first two are upper bounds.
     lost_transaction_count: int
     lost_history_row_count: int
@@ -65,7 +65,8 @@ class Eraser:
         self._directory, self._field_count = directory, field_count
         self._create_id: Callable[[], int] = segment_ids.__next__
         self._ids = np.empty(0, np.uint64)  # sorted
-        self._parameter_indexes, self._lost_counts = set[tuple[int, ...]](), Counter[RowKind]()
+        self._indexes_by_card = defaultdict[int, set[tuple[int, ...]]](set)  # 0 if it is unknown
+        self._lost_counts = Counter[RowKind]()
         self._found_ids, self._found_cards = set[int](), set[int]()
 
     def erase_rows(
@@ -91,7 +92,7 @@ class Eraser:
             erased,
             len(self._found_cards),
             len(self._found_ids),
-            self._parameter_indexes,
+            list(self._indexes_by_card.values()),
             self._count_lost_rows(checkpoint.join.store),
             sum(self._count_lost_rows(store) for _, store in checkpoint.local_features.stores),
             self._lost_counts,
@@ -110,7 +111,11 @@ class Eraser:
 
     def _collect_indexes(self, rows: Rows, is_erased: Rows) -> Rows:
         """Return `is_erased`."""
-        self._parameter_indexes.update(map(tuple, rows["indexes"][is_erased].tolist()))
+        rows, cards = rows[is_erased], np.zeros(is_erased.sum(), np.uint64)
+        if "has_card" in (rows.dtype.names or ()):
+            cards = (rows["key"] & np.uint64(CARD_MASK)) * rows["has_card"]
+        for card, indexes in zip(cards.tolist(), rows["indexes"].tolist(), strict=True):
+            self._indexes_by_card[card].add(tuple(indexes))
         return is_erased
 
     def _find_rows(self, rows: Rows) -> Rows:

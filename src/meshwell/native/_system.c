@@ -46,13 +46,15 @@ static int run_heartbeat(void *unused) {
 }
 
 static PyObject *start_heartbeat(PyObject *self, PyObject *args) {
-    if (!PyArg_ParseTuple(args, "dd", &heartbeat.interval_s, &heartbeat.max_gap_s)) return NULL;
+    int shares_files;
+    if (!PyArg_ParseTuple(args, "ddp", &heartbeat.interval_s, &heartbeat.max_gap_s, &shares_files)) return NULL;
     heartbeat.last_s = -INFINITY;
     heartbeat.parent_pid = getpid();
     sigset_t all_signals, old_signals;
     sigfillset(&all_signals);
     pthread_sigmask(SIG_SETMASK, &all_signals, &old_signals); /* The child must run no handler. */
-    int pid = clone(run_heartbeat, heartbeat.stack + sizeof heartbeat.stack, CLONE_VM, NULL);
+    int flags = CLONE_VM | (shares_files ? CLONE_FILES : 0);
+    int pid = clone(run_heartbeat, heartbeat.stack + sizeof heartbeat.stack, flags, NULL);
     PyObject *result = pid < 0 ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLong(pid);
     pthread_sigmask(SIG_SETMASK, &old_signals, NULL);
     return result;

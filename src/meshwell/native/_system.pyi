@@ -4,10 +4,11 @@ def create_timer() -> int:
 def set_timer(descriptor: int, delay_s: float, /) -> None:
     """Make the timer unreadable now, and readable from `delay_s` on."""
 
-def start_heartbeat(interval_s: float, max_gap_s: float, /) -> int:
+def start_heartbeat(interval_s: float, max_gap_s: float, shares_files: bool, /) -> int:
     """Start a process that reads the monotonic clock every `interval_s`, and return its pid.
 
     It shares this process's memory, and ends with the calling thread. Run only one at a time.
+    Its readings begin a new series. It shares the table of descriptors, or else keeps a copy.
     """
 
 def read_heartbeat() -> tuple[float, float]:

@@ -1,27 +1,29 @@
 """The bounded history of served models, in SQLite. One thread uses it."""
 
 import contextlib
-import operator
 import os
 import sqlite3
 import zlib
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Sequence
-from functools import reduce
+from collections.abc import Iterator, Sequence
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from meshwell.arrays import Float32Array
+from meshwell.arrays import Float32Array, IndexArray, IntArray
+from meshwell.paths import is_present
 from meshwell.storage import StorageError
 from meshwell.storage.errors import convert_os_errors
 
 FORMAT_VERSION = 1
 PAGE_BYTES = 1_024  # A commit writes at least three pages.
-# A record with so many indexes in one field, beside those of the erased rows, mixes at least so
-# many other rows. Such a record also has all indexes of many rows that it never scored.
+# A record with so many indexes in one field, beside those of one card's erased rows, mixes at
+# least so many other rows. It also has all indexes of many rows that it never scored.
 MIN_MIXED_ROW_COUNT = 16
+# A larger group of erased rows has the common indexes of any record, so it discounts none.
+MAX_GROUP_ROW_COUNT = 1_000
 # `indexes` is null in a complete model.
 _SCHEMA = f"""
 PRAGMA page_size = {PAGE_BYTES};
@@ -75,6 +77,32 @@ def _merge_records(records: Sequence[ModelRecord]) -> Iterator[ModelRecord]:
         yield group[0]._replace(indexes=indexes.tobytes(), parameters=values[positions].tobytes())
 
 
+def _has_erased_row(rows: IndexArray, groups: IntArray, fields: IntArray, data: bytes) -> bool:
+    """`data` has a record's indexes, `groups` each row's group or 0, and `fields` is by index."""
+    indexes = np.frombuffer(data, "<u2")
+    indexes = indexes[indexes < len(fields)]  # A restore may have removed an appended field.
+    is_present, row_numbers = np.zeros(len(fields), bool), np.arange(len(rows))
+    is_present[indexes], counts = True, np.bincount(fields[indexes], minlength=1)
+    for field in counts.nonzero()[0][::-1]:  # It lacks the fields that were appended since.
+        if not len(row_numbers := row_numbers[is_present[rows[row_numbers, field]]]):
+            return False
+    excess_count, groups = counts.max() - MIN_MIXED_ROW_COUNT, groups[row_numbers]
+    return bool(excess_count < 0) or any(
+        np.bincount(fields[np.setdiff1d(indexes, rows[row_numbers[groups == group]])]).max(
+            initial=0
+        )
+        < MIN_MIXED_ROW_COUNT
+        for group in np.flatnonzero(np.bincount(groups)[1:] > excess_count) + 1
+    )
+
+
+def remove_orphaned_files(path: Path) -> None:
+    """If the history at `path` was deleted, remove its logs, its copy and its marker of damage."""
+    if not is_present(path):
+        for orphaned_path in path.parent.glob(f"{path.name}?*"):
+            orphaned_path.unlink()
+
+
 class ModelHistory:
     """Creates its file at the first use. Every failure is a StorageError."""
 
@@ -110,32 +138,26 @@ class ModelHistory:
             rows = database.execute(_LIST_QUERY, (before_s, count))
             return [dict(zip(ModelRecord._fields, row, strict=False)) for row in rows]
 
-    def erase_rows(self, rows: Collection[Sequence[int]], field_sizes: Sequence[int]) -> int:
-        """Delete each record of few rows that has all indexes of one of `rows`. Return their count.
+    def erase_rows(self, cards: list[set[tuple[int, ...]]], field_sizes: Sequence[int]) -> int:
+        """Delete each record of few rows that has all indexes of an erased row. Return their count.
 
-        A copy replaces the file, because its free pages have deleted records. The caller syncs the
-        directory.
+        `cards` has the erased rows of each card. A copy replaces the file, because its free pages
+        have deleted records. The caller syncs the directory.
         """
-        fields = np.repeat(np.arange(len(field_sizes)), field_sizes).tolist()
-        bits = defaultdict[int, bytearray](lambda: bytearray(len(rows) // 8 + 1))
-        for number, row in enumerate(rows):
-            for index in row:
-                bits[index][number // 8] |= 1 << number % 8
-        bitmaps = {index: int.from_bytes(x) for index, x in bits.items()}  # of rows, by parameter
-
-        def has_erased_row(data: bytes) -> bool:
-            matches = defaultdict[int, int](int)  # It lacks the fields that were appended since.
-            index_counts = Counter[int]()
-            for index in np.frombuffer(data, "<u2").tolist():
-                if index < len(fields):  # A restore may have removed an appended field.
-                    matches[fields[index]] |= bitmaps.get(index, 0)
-                    index_counts[fields[index]] += index not in bitmaps
-            is_mixed = max(index_counts.values(), default=0) >= MIN_MIXED_ROW_COUNT
-            return not is_mixed and reduce(operator.and_, matches.values(), -1) > 0
-
+        if len(all_rows := set().union(*cards)) <= MAX_GROUP_ROW_COUNT:
+            cards = [all_rows]
+        sizes = np.array(list(map(len, cards)))
+        groups = (np.arange(1, len(cards) + 1) * (sizes <= MAX_GROUP_ROW_COUNT)).repeat(sizes)
+        fields = np.repeat(np.arange(len(field_sizes)), field_sizes)
+        # The intercept, which every record has, stands for the fields that a row precedes.
+        rows = np.zeros((len(groups), len(field_sizes)), np.uint16, "F")
+        for number, row in enumerate(chain.from_iterable(cards)):
+            rows[number, : len(row)] = row
         copy_path = self._path.with_name(f"{self._path.name}.new")
         with self._open_transaction() as database:
-            database.create_function("has_erased_row", 1, has_erased_row)
+            database.create_function(
+                "has_erased_row", 1, partial(_has_erased_row, rows, groups, fields)
+            )
             deleted_count = database.execute(
                 "DELETE FROM models WHERE indexes NOT NULL AND has_erased_row(indexes)"
             ).rowcount
@@ -160,6 +182,7 @@ class ModelHistory:
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
         try:
             if self._database is None:
+                remove_orphaned_files(self._path)
                 self._path.touch(0o600)  # The local model is as private as the rows.
                 self._database = sqlite3.connect(self._path, timeout=0)  # The caller retries.
                 if self._database.execute("PRAGMA user_version").fetchone()[0] > FORMAT_VERSION:

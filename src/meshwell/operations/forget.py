@@ -23,12 +23,13 @@ from meshwell.features.spelling import DecimalMark
 from meshwell.features.transactions import IdRule, compute_earlier_id_hash
 from meshwell.local_features.rows import compute_keyed_hashes
 from meshwell.node.daemon import recover_learner
-from meshwell.node.model_history import DamagedHistoryError, ModelHistory
+from meshwell.node.model_history import DamagedHistoryError, ModelHistory, remove_orphaned_files
 from meshwell.node.served_models import HISTORY_FILE_NAME
 from meshwell.operations.data_checks import FILE_SYSTEM, check_owner, check_user
 from meshwell.paths import is_present
 from meshwell.storage import BATCH_LOG_FORMAT, FileSystem, StorageError
 from meshwell.storage.batch_log import read_checkpoint, replace_batch_log
+from meshwell.storage.errors import convert_os_errors
 from meshwell.storage.file_system import check_unlocked
 from meshwell.storage.key_segments import KeyArray
 from meshwell.storage.records import RECORD_VERSION, encode_record
@@ -126,7 +127,9 @@ def _commit_erasure(
                 records[index] = replace(record, deferred_counts=counts)
         _report_lost_rows(erasure, on_warning)
         # After the commit, a repeated command would not find the rows' features.
-        if file_system.has_file(path := directory / HISTORY_FILE_NAME):
+        with convert_os_errors("remove the logs of", path := directory / HISTORY_FILE_NAME):
+            remove_orphaned_files(path)
+        if file_system.has_file(path):
             erasure = _erase_model_history(path, spec, erasure, on_warning)
             file_system.sync_directory(directory)
         replace_batch_log(file_system, directory, data, map(encode_log_record, records))
@@ -139,7 +142,7 @@ def _erase_model_history(
     """A damaged history does not prevent the erasure from the other stores.
 
     SQLite also takes a failed read for damage. A repeated command would then succeed without the
-    rows' features, so a marker file keeps the failure until the operator deletes both.
+    rows' features, so a marker file keeps the failure until the operator deletes the history.
     """
     marker_path = path.with_name(f"{path.name}.damaged")
     try:
