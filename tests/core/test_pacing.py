@@ -1,9 +1,15 @@
 """Under overload, batches and refits wait for rounds. Snapshots and the stop wait for nothing."""
 
 import pytest
+from msgspec.structs import replace
 
 from meshwell.core import BatchRequest, Outcome
-from meshwell.core.pacing import MAX_BATCH_INTERVAL, REFIT_INTERVAL_ROUNDS, WritePacer
+from meshwell.core.pacing import (
+    MAX_BATCH_INTERVAL,
+    REFERENCE_RATE,
+    REFIT_INTERVAL_ROUNDS,
+    WritePacer,
+)
 from tests.core.network import Network
 
 
@@ -36,6 +42,21 @@ def test_batches_slow_down_with_the_overload_and_recover(tmp_path, is_late, inte
     network.learners[0].set_overloaded(False)
     network.run_rounds(140)
     assert count_acknowledgements(network, 20) == 20
+
+
+@pytest.mark.parametrize("other_rate", [0, 1e6])
+@pytest.mark.parametrize(("rate_factor", "expected_count"), [(0, 3), (4, 12), (100, 120)])
+def test_rate_of_writes_follows_only_the_own_declaration(
+    tmp_path, rate_factor, expected_count, other_rate
+):
+    network = start_network(tmp_path)
+    rates = rate_factor * REFERENCE_RATE, other_rate
+    members = [replace(item, declared_rate=rates[item.slot]) for item in network.alliance.members]
+    alliance = replace(network.alliance, members=tuple(members))
+    network.learners[0].apply_settings(network.create_settings(0), alliance)
+    network.learners[0].set_overloaded(True, True)
+    network.run_rounds(20)
+    assert expected_count <= count_acknowledgements(network, 120) <= expected_count + 1
 
 
 def test_snapshots_do_not_wait_for_paced_batches(tmp_path):
