@@ -11,7 +11,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from meshwell.client import ApiError, Scorer
 from meshwell.client.scorer import save_snapshot
-from meshwell.core.quality import QualityCounts, QualityState
+from meshwell.core.quality import QualityCounts, QualityState, is_batch_sampled
 from meshwell.features import BENCHMARK_FEATURES, RowEncoder, RowKind
 from meshwell.node.model_api import MAX_SCORING_BATCH_COUNT, ModelApi
 from meshwell_testbed.backtest.member_model import finish_steps
@@ -118,18 +118,24 @@ def test_quality_is_that_of_the_scores_before_each_label(tmp_path):
         client.close()
 
 
+def put_sampled_batch(client, producer_id, columns):
+    """Send empty batches until one of a hundred is sampled. Return its sequence."""
+    sequence = next(x for x in range(100) if is_batch_sampled(producer_id, x, 100))
+    for index in range(sequence + 1):
+        client.put_batch(producer_id, index, columns if index == sequence else [])
+    return sequence
+
+
 def test_large_labelled_feed_is_sampled_and_scored_before_it_trains(tmp_path):
     """All rows of one merchant are frauds, which a model that had seen them would alert on."""
     with run_cluster(tmp_path, 1) as cluster, cluster.members[0].create_client() as client:
         columns = create_columns(0, time.time(), 1_000)
         columns["is_fraud"], columns["merchant_id"][:200] = [1] * 200 + [0] * 800, [7] * 200
         score = np.mean(client.score(columns).probabilities)
-        for sequence in range(100):
-            client.put_batch(
-                "feed", sequence, create_columns(sequence, time.time(), 10) if sequence else columns
-            )
-        client.put_batch("copies", 0, columns)
-        client.put_batch("resend-1", 0, create_columns(99, time.time(), 10))
+        for sequence in range(put_sampled_batch(client, "feed", columns) + 1, 100):
+            client.put_batch("feed", sequence, create_columns(sequence, time.time(), 10))
+        put_sampled_batch(client, "copies", columns)
+        put_sampled_batch(client, "resend-1", create_columns(100, time.time(), 10))
         assert np.mean(client.score(columns).probabilities) > 3 * score
         cluster.kill([0])
         cluster.start()
@@ -138,6 +144,54 @@ def test_large_labelled_feed_is_sampled_and_scored_before_it_trains(tmp_path):
         assert (report["batch_interval"], report["maturity_s"]) == (100, 0)
         assert (report["recent"]["row_count"], report["recent"]["fraud_count"]) == (1_000, 200)
         assert report["recent"]["mean_score"] == pytest.approx(score, 0.04)
+
+
+@pytest.mark.parametrize("kind", [RowKind.LABELLED, RowKind.TRANSACTIONS])
+@pytest.mark.parametrize("has_cards", [False, True])
+def test_feed_with_cards_counts_the_rows_and_frauds_of_the_same_batches(tmp_path, kind, has_cards):
+    """Each batch has another number of frauds. Half of the reports precede a crash."""
+    options = {"has_late_reports": True, "has_local_features": True}
+    with (
+        run_cluster(tmp_path, 1, **options) as cluster,
+        cluster.members[0].create_client() as client,
+    ):
+        old_columns, fraud_ids = create_columns(99, time.time() - 10 * DAY_S, 1), []
+        client.put_batch("history", 0, old_columns | {"card_id": [1 if has_cards else None]})
+        for sequence in range(60):
+            columns = create_columns(sequence, time.time() - DAY_S, 100)
+            columns["card_id"] = list(range(1, 101)) if has_cards else [None] * 100
+            columns["is_fraud"] = [int(index < sequence // 2) for index in range(100)]
+            fraud_ids += columns["transaction_id"][sequence // 2 * (kind == "labelled") : sequence]
+            if kind == RowKind.TRANSACTIONS:
+                del columns["is_fraud"]
+            client.put_batch("feed", sequence, columns, kind=kind)
+        for sequence in range(2):
+            reports = [
+                {"transaction_id": x, "reported_at": time.time()} for x in fraud_ids[sequence::2]
+            ]
+            client.put_batch("reports", sequence, reports, kind=RowKind.FRAUD_REPORTS)
+            cluster.kill([0])
+            cluster.start()
+            cluster.wait_until_ready()
+        report = client.get_quality(maturity_s=0, period="day")
+    interval = 15 if has_cards else 1
+    assert report["batch_interval"] == interval
+    sequences = [x for x in range(60) if is_batch_sampled("feed", x, interval)]
+    assert len(sequences) == 60 / interval
+    counts = [sum(x[key] for x in report["periods"]) for key in ("row_count", "fraud_count")]
+    assert counts == [100 * len(sequences), sum(sequences)]
+
+
+@pytest.mark.parametrize("interval", [2, 15, 100])
+def test_sample_is_uniform_over_the_periods_of_a_feed_and_over_short_producers(interval):
+    """A producer may alternate between kinds of rows, or send only its first sequences."""
+    sequences = [x for x in range(2_000 * interval) if is_batch_sampled("feed", x, interval)]
+    assert np.array_equal(np.array(sequences) // interval, range(2_000))
+    for period in 2, 3, 5:
+        shares = np.bincount(np.array(sequences) % period) / 2_000
+        assert shares == pytest.approx([1 / period] * period, abs=0.045)  # four standard errors
+    first_count = sum(is_batch_sampled(f"run-{x}", 0, interval) for x in range(1_000 * interval))
+    assert first_count == pytest.approx(1_000, abs=130)
 
 
 def test_rows_that_the_trees_have_no_time_for_are_counted():

@@ -14,6 +14,7 @@ import numpy as np
 
 from meshwell.arrays import BoolArray, ByteArray, Float64Array, IntArray
 from meshwell.features import LabelCode
+from meshwell.native._rows import find_time_range
 from meshwell.privacy.id_memory import DAY_S
 from meshwell.storage.transaction_segments import Rows
 
@@ -24,7 +25,7 @@ CHUNK_ROW_COUNT = 8_192  # Larger temporary arrays cause page faults.
 
 
 def _compute_days(times_s: Float64Array) -> IntArray:
-    return np.asarray(times_s.clip(0) / DAY_S, np.int64)
+    return np.asarray(np.maximum(times_s, 0) / DAY_S, np.int64)
 
 
 class ControlCounts:
@@ -49,16 +50,18 @@ class ControlCounts:
             part = slice(start, start + CHUNK_ROW_COUNT)
             if not len(part_times_s := times_s[part][is_control[part]]):
                 continue
-            first_day, counts = int(part_times_s.min() / DAY_S), [len(part_times_s)]
-            if int(part_times_s.max() / DAY_S) > first_day:
+            first_s, last_s, _ = find_time_range(part_times_s.tobytes())
+            first_day, counts = int(first_s / DAY_S), [len(part_times_s)]
+            if int(last_s / DAY_S) > first_day:
                 counts = np.bincount(_compute_days(part_times_s) - first_day).tolist()
             for day, count in compress(enumerate(counts, first_day), counts):
                 self.counts[SOURCE_COUNT * day + source] += count
 
     def mark_rows_without_controls(self, rows: Rows) -> None:
         if rows["source"][0] == LABELLED:
-            counts = self._get_counts(_compute_days(rows["time_s"]), rows["source"])
-            rows["source"][counts == 0] = WITHOUT_CONTROLS
+            for day in set((days := _compute_days(rows["time_s"])).tolist()):
+                if not self.counts[SOURCE_COUNT * day + LABELLED]:
+                    rows["source"][days == day] = WITHOUT_CONTROLS
 
     def find_preferred_copies(self, rows: Rows, first_rows: Rows) -> BoolArray:
         """Return the `rows` that replace their `first_rows`. On a tie, an unlabelled one does."""

@@ -16,6 +16,7 @@ from meshwell.core.copy_sources import UNLABELLED
 from meshwell.core.logged_state import FRAUD_REPORT, BatchProgress
 from meshwell.core.records import BatchRecord
 from meshwell.core.report_join import ReportJoin, get_day
+from meshwell.native._rows import find_time_range
 from meshwell.privacy.id_memory import MAX_DAY, IdMemory
 from meshwell.privacy.id_retention import SHORT_RETENTION_S
 from meshwell.storage import StorageError
@@ -83,11 +84,18 @@ def look_up_ids(
 
 def _find_repeated_rows(ids: IdMemory, join: ReportJoin, batches: Sequence[BatchProgress]) -> None:
     """Log the rows whose ids are in the store, or in an earlier row of `batches` that enters it."""
+    id_hashes = np.frombuffer(b"".join(batch.record.id_hashes for batch in batches), np.uint64)
+    flags = b"".join(_find_flags(ids, batch.record).tobytes() for batch in batches)
+    sorted_ids = np.sort(id_hashes)
+    has_equal_ids = (sorted_ids[1:] == sorted_ids[:-1]).any()
+    if not (has_equal_ids or flags.strip(b"\0") or any(map(_may_have_expired_ids, batches))):
+        for batch in batches:
+            batch.record.repeated_rows = b"", b""
+        return
     all_rows = [join.create_rows(x.rows, x.record.arrival_s, x.record.scores) for x in batches]
     rows = np.frombuffer(bytearray().join(item.tobytes() for item in all_rows), join.dtype)
     sizes = list(map(len, all_rows))
-    id_hashes = np.frombuffer(b"".join(batch.record.id_hashes for batch in batches), np.uint64)
-    is_known = np.concatenate([_find_flags(ids, batch.record) for batch in batches]) > 0
+    is_known = np.frombuffer(flags, np.uint8) > 0
     rows["score"] *= ~is_known  # Only an id's first row is evaluated.
     # A row of an unknown id can only repeat one that arrived before the ids' retention.
     limits_s = np.repeat([batch.record.expiry_limit_s for batch in batches], sizes)
@@ -98,7 +106,7 @@ def _find_repeated_rows(ids: IdMemory, join: ReportJoin, batches: Sequence[Batch
     for is_selected, last_day in (is_known, MAX_DAY), (is_old, get_day(limits_s.max())):
         if is_selected.any():
             first_rows[is_selected] = join.find_rows(id_hashes[is_selected], last_day)
-    if not np.diff(np.sort(id_hashes)).all():
+    if has_equal_ids:
         is_stored = np.repeat([join.is_stored(batch.rows) for batch in batches], sizes)
         _copy_earlier_rows(rows, is_stored & (id_hashes != 0), first_rows)
         # An earlier transaction may replace the stored row, and no preferred copy may undo that.
@@ -111,6 +119,11 @@ def _find_repeated_rows(ids: IdMemory, join: ReportJoin, batches: Sequence[Batch
         batch.is_lookup_slow |= bool(is_searched[part].sum() > MAX_QUICK_SEARCH_COUNT)
         indexes = np.flatnonzero((found_rows := first_rows[part])["day"])
         batch.record.repeated_rows = indexes.astype("<u4").tobytes(), found_rows[indexes].tobytes()
+
+
+def _may_have_expired_ids(batch: BatchProgress) -> bool:
+    first_s, record = find_time_range(batch.rows.transaction_times)[0], batch.record
+    return record.is_resent or first_s < record.expiry_limit_s - SHORT_RETENTION_S
 
 
 def _find_flags(ids: IdMemory, record: BatchRecord) -> ByteArray:

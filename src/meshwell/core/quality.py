@@ -9,6 +9,7 @@ from bisect import bisect
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
 
 from meshwell.arrays import ByteArray, Float64Array
 from meshwell.features import EncodedBatch, LabelCode
@@ -21,7 +22,8 @@ CODE_COUNT, CODES_PER_LOGIT, ZERO_LOGIT_CODE = 256, 16, 193
 MAX_ROW_AGE_S = SHORT_RETENTION_S - DAY_S  # An older row may be a copy whose id has expired.
 PERIOD_COUNTS = {60: 60, 3_600: 48, DAY_S: 200}  # by length in seconds; in the past, and ahead
 MAX_STATEMENT_COUNT = 60_000  # Beyond it, the day with the most keeps a sample of half.
-MAX_UNSTORED_ROWS_PER_S = 15  # that are evaluated, so that a large feed pays almost nothing
+# The evaluated rows of a feed whose labels are final, and of one with card history.
+MAX_UNSTORED_ROWS_PER_S, MAX_CARD_ROWS_PER_S = 15, 100
 LABEL_DELAYS_UNTIL_MATURE = 3
 ROWS, FRAUDS = 0, 1
 LABEL_TIME_S = -1.0  # so that every report and retraction outranks a label
@@ -42,6 +44,12 @@ class QualityState(msgspec.Struct, frozen=True, array_like=True):
     periods: dict[int, dict[int, list[list[int]]]] = {}  # by length and by start
     days: dict[int, DayStatements] = {}  # by start
     has_late_labels: bool = False
+
+
+def is_batch_sampled(producer_id: str, sequence: int, interval: int) -> bool:
+    """Select one of each `interval` sequences, at an offset that no period of a feed can match."""
+    block_index, offset = divmod(sequence, interval)
+    return xxh3_64_intdigest(producer_id.encode(), block_index) % interval == offset
 
 
 def find_evaluated_rows(rows: EncodedBatch, wall_s: float) -> NDArray[np.bool_]:

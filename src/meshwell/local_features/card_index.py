@@ -2,11 +2,11 @@
 
 import math
 from collections.abc import Iterable
-from itertools import pairwise
 
 import numpy as np
 
 from meshwell.local_features.rows import SOURCE_MASK, select_latest_rows
+from meshwell.native import _card_index
 from meshwell.storage.transaction_segments import Rows
 
 # `tag` has more bits of the id, which tell apart two rows with one key.
@@ -27,12 +27,14 @@ def select_history(rows: Rows, merchant_field: int) -> Rows:
     return history
 
 
-def join_rows(parts: Iterable[bytes]) -> Rows:
+def join_rows(parts: Iterable[bytes | bytearray]) -> Rows:
     return np.frombuffer(b"".join(parts), HISTORY_DTYPE)
 
 
 def select_last_copies(history: Rows) -> Rows:
     identities = history["key"] ^ history["tag"].astype(np.uint64) << 48
+    if ((sorted_identities := np.sort(identities))[1:] != sorted_identities[:-1]).all():
+        return history  # A stable sort takes ten times as long.
     return history.take(len(history) - 1 - np.unique(identities[::-1], return_index=True)[1])
 
 
@@ -40,11 +42,20 @@ def list_buckets(rows: Rows) -> set[int]:
     return set((rows["key"] >> BUCKET_SHIFT).tolist())
 
 
+def get_card_rows(indexes: Iterable["CardIndex"], queries: Rows) -> Rows:
+    """Return the rows of the cards of `queries`, each card's copies in the order of arrival."""
+    cards, data = queries["key"] >> 24, bytearray()
+    cards.sort()
+    for index in indexes:
+        _card_index.copy_card_rows(index.buckets, cards, data)
+    return np.frombuffer(data, HISTORY_DTYPE)
+
+
 class CardIndex:
     """The rows from `start_s` on in the buckets below `bucket_limit`, as HISTORY_DTYPE."""
 
     def __init__(self, start_s: float = -math.inf, bucket_limit: int = BUCKET_COUNT) -> None:
-        self.buckets: dict[int, bytes] = {}
+        self.buckets: dict[int, bytearray] = {}
         self.row_count, self.start_s, self.bucket_limit = 0, start_s, bucket_limit
 
     def add_cards(self, history: Rows) -> None:
@@ -54,28 +65,16 @@ class CardIndex:
             self.remove_last_bucket()
 
     def add_rows(self, history: Rows) -> None:
-        buckets, size = history["key"] >> BUCKET_SHIFT, HISTORY_DTYPE.itemsize
-        order = np.flatnonzero((buckets < self.bucket_limit) & (history["time_s"] >= self.start_s))
-        order = order[buckets[order].astype(np.uint16).argsort(kind="stable")]
-        buckets, starts = np.unique(buckets[order], return_index=True)
-        data = history.take(order).tobytes()
-        bounds = pairwise([*(size * starts).tolist(), len(data)])
-        for bucket, (start, end) in zip(buckets.tolist(), bounds, strict=True):
-            new = (old := self.buckets.get(bucket, b"")) + data[start:end]
-            is_trim_due = len(new) // TRIM_INTERVAL_BYTES > len(old) // TRIM_INTERVAL_BYTES
-            if is_trim_due and len(new) > MAX_CARD_ROW_COUNT * size:
-                rows = select_last_copies(join_rows([new]))
-                new = select_latest_rows(rows, MAX_CARD_ROW_COUNT).tobytes()
-            self.buckets[bucket] = new
-            self.row_count += (len(new) - len(old)) // size
-
-    def get_rows(self, queries: Rows) -> Rows:
-        """Return the rows of the cards of `queries`, each card's copies in the order of arrival."""
-        rows = join_rows([self.buckets.get(bucket, b"") for bucket in list_buckets(queries)])
-        if not len(rows):
-            return rows
-        cards, row_cards = np.sort(queries["key"] >> 24), rows["key"] >> 24
-        return rows.compress(cards.take(cards.searchsorted(row_cards), mode="clip") == row_cards)
+        row_count, grown_buckets = _card_index.append_rows(
+            self.buckets, history, self.start_s, self.bucket_limit, TRIM_INTERVAL_BYTES
+        )
+        self.row_count += row_count
+        for bucket in grown_buckets:
+            if len(self.buckets[bucket]) > MAX_CARD_ROW_COUNT * HISTORY_DTYPE.itemsize:
+                rows = join_rows([self.buckets[bucket]])
+                latest_rows = select_latest_rows(select_last_copies(rows), MAX_CARD_ROW_COUNT)
+                self.buckets[bucket] = bytearray(latest_rows.tobytes())
+                self.row_count -= len(rows) - len(latest_rows)
 
     def take_rows(self, buckets: Iterable[int]) -> Rows:
         rows = join_rows([self.buckets.pop(bucket, b"") for bucket in buckets])

@@ -22,9 +22,10 @@ HISTORY_DAY_COUNT = 30
 
 def count_cards(rows: Rows) -> Counter[int]:
     """Return by day the number of cards that have `rows` on it."""
-    pairs = np.sort((rows["key"] >> 24).astype(np.int64) * DAY_LIMIT + compute_event_days(rows))
-    days, counts = np.unique(pairs[np.diff(pairs, prepend=-1) > 0] % DAY_LIMIT, return_counts=True)
-    return Counter(dict(zip(days.tolist(), counts.tolist(), strict=True)))
+    pairs = (rows["key"] >> 24).view(np.int64) * DAY_LIMIT + compute_event_days(rows)
+    pairs.sort()
+    pairs = np.concatenate([pairs[:1], pairs[1:][pairs[1:] != pairs[:-1]]])
+    return Counter((pairs & DAY_LIMIT - 1).tolist())
 
 
 def count_stored_rows(

@@ -20,6 +20,7 @@ from meshwell.local_features.card_index import (
     MAX_CARD_ROW_COUNT,
     MAX_INDEXED_ROW_COUNT,
     CardIndex,
+    get_card_rows,
     join_rows,
     list_buckets,
     select_last_copies,
@@ -150,7 +151,7 @@ class CardHistory:
     def add_scored_rows(self, history: Rows) -> bool:
         """Return False if no more fit, so that later scores would lack them."""
         history = self._select_pending_rows(history, self._get_ingested_rows(history))
-        known_rows = self._scored.get_rows(history)
+        known_rows = get_card_rows([self._scored], history)
         history = history[~np.isin(history.view(ROW_BYTES), known_rows.view(ROW_BYTES))]
         is_complete = not len(history) or self._scored.row_count < MAX_SCORED_ROW_COUNT
         if is_complete and len(history):
@@ -182,7 +183,7 @@ class CardHistory:
         All features are NaN for a row whose history is not in memory.
         """
         ingested = self._get_ingested_rows(queries, *batch)
-        scored = self._select_pending_rows(self._scored.get_rows(queries), ingested)
+        scored = self._select_pending_rows(get_card_rows([self._scored], queries), ingested)
         rows = select_last_copies(join_rows([scored.tobytes(), ingested.tobytes()]))
         days = compute_event_days(queries)
         covered_days = self._find_covered_days(int(days.max()), *batch)
@@ -194,8 +195,7 @@ class CardHistory:
         return features, covered_days
 
     def _get_ingested_rows(self, queries: Rows, *batch: ArrivingRows) -> Rows:
-        indexes = *(item.card_index for item in batch), *self.indexes
-        return join_rows([index.get_rows(queries).tobytes() for index in indexes])
+        return get_card_rows((*(item.card_index for item in batch), *self.indexes), queries)
 
     def _select_unexpired_rows(self, scored: Rows) -> Rows:
         return scored.compress(scored["time_s"] > self.newest_time_s - MAX_FEED_LAG_S)
@@ -210,7 +210,7 @@ class CardHistory:
         """Replace the scored rows of `buckets` by the result of `update`."""
         self._scored_card_counts -= count_cards(rows := self._scored.take_rows(buckets))
         self._scored.add_rows(rows := update(rows))
-        self._scored_card_counts.update(count_cards(self._scored.get_rows(rows)))
+        self._scored_card_counts.update(count_cards(get_card_rows([self._scored], rows)))
 
     def _find_covered_days(self, end_day: int, *batch: ArrivingRows) -> IntArray:
         counts, first_day = self.card_counts.copy(), (self.newest_time_s - MAX_FEED_LAG_S) // DAY_S

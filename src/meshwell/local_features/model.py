@@ -175,27 +175,34 @@ class LocalFeatureModel:
         if not (local or self._store.stores or (is_reports and self._key)):
             return
         encoded, merchant_field = batch.unpack_columns(), self._table.merchant_field
-        is_replacement = np.isin(encoded.id_hashes, replacements.id_hashes if replacements else [])
+        is_replacement = np.zeros(batch.row_count, bool)
+        if replacements:
+            is_replacement = np.isin(encoded.id_hashes, replacements.id_hashes)
         if local:
             rows = np.frombuffer(local.data, local.layout.create_dtype())[start:][: batch.row_count]
-            rows, ids = rows.copy(), encoded.id_hashes
+            rows, ids = np.frombuffer(bytearray(rows.tobytes()), rows.dtype), encoded.id_hashes
             rows["id"] = encoded.id_hashes = np.where(ids, ids, rows["id"])
-            rows["indexes"], is_timed = encoded.indexes, encoded.transaction_times <= arrival_s
-            rows["time_s"][is_timed] = encoded.transaction_times[is_timed]
-            is_new = np.frombuffer(labels, np.uint8) == encoded.labels
-            rows["key"][~is_new] |= RESENT_SOURCE if is_resent else REPLACING_SOURCE
-            is_used = is_new | (is_resent or is_replacement)
-            rows["key"][~is_used] |= UNUSED_SOURCE
-            is_stored = np.where(is_used, has_local_values(rows), rows["has_card"])
-            if (is_stored := is_stored & (encoded.labels < LabelCode.FRAUD_REPORT)).any():
-                self._store.add_rows(local.layout, rows[is_stored])
-            rows = rows[is_stored & is_used]
+            rows["indexes"], times_s = encoded.indexes, encoded.transaction_times
+            rows["time_s"] = np.where(times_s <= arrival_s, times_s, rows["time_s"])
+            is_stored = is_used = has_local_values(rows) & (not is_reports)
+            if has_copies := labels != batch.labels:
+                is_copy = np.frombuffer(labels, np.uint8) != encoded.labels
+                is_unused = is_copy & ~(is_resent | is_replacement)
+                rows["key"][is_copy] |= RESENT_SOURCE if is_resent else REPLACING_SOURCE
+                rows["key"][is_unused] |= UNUSED_SOURCE
+                is_stored, is_used = (
+                    is_stored & (rows["has_card"] | ~is_unused),
+                    is_used & ~is_unused,
+                )
+            if is_stored.any():
+                self._store.add_rows(local.layout, rows.compress(is_stored))
+            rows = rows.compress(is_used)
             self._change_counts[0] += len(rows)
-            self._has_original_rows |= not find_resent_rows(rows).all()
+            self._has_original_rows = self._has_original_rows or not find_resent_rows(rows).all()
             if not self._has_original_rows:  # Then `find_resent_days` would return every day.
                 self._resent_days = sorted({*self._resent_days, *compute_event_days(rows).tolist()})
             if local.layout.key_digest == self._layout.key_digest:
-                rows = rows[select_copies(rows, self._resent_days)]
+                rows = rows[select_copies(rows, self._resent_days)] if has_copies else rows
                 self._history.add_rows(self._select_card_rows(rows), arrival_s)
         day = int(min(arrival_s / DAY_S, DAY_LIMIT - 1))
         self._change_counts[1] += self._labels.add_statements(

@@ -1,10 +1,12 @@
 """The stored form of rows with local columns, and of their labels."""
 
 from collections.abc import Iterator, Sequence
+from functools import cache
+from threading import get_ident
 
 import msgspec
 import numpy as np
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from cryptography.hazmat.primitives.ciphers import Cipher, CipherContext, algorithms, modes
 
 from meshwell.arrays import BoolArray, IntArray
 from meshwell.features import PackedBatch
@@ -23,6 +25,13 @@ UNUSED_SOURCE = 3  # Such a copy only lets an erasure of its card find its id.
 MIN_RESENT_SHARE, MIN_USUAL_DAY_SHARE = 0.5, 0.1
 
 
+@cache
+def _create_dtype(field_count: int, value_count: int) -> np.dtype[np.void]:
+    columns = ("key", "<u8"), ("time_s", "<f8"), ("day", "<u2"), ("id", "<u8")
+    arrays = ("indexes", "<u2", (field_count,)), ("values", "<f4", (value_count,))
+    return np.dtype([*columns, ("has_card", "?"), ("amount", "<f4"), *arrays])
+
+
 class Layout(msgspec.Struct, frozen=True, array_like=True):
     """What the member file said when rows were stored. Rows under another key are not read."""
 
@@ -32,9 +41,7 @@ class Layout(msgspec.Struct, frozen=True, array_like=True):
 
     def create_dtype(self) -> np.dtype[np.void]:
         """`day` is that of the row's arrival. A missing number or time is NaN."""
-        columns = ("key", "<u8"), ("time_s", "<f8"), ("day", "<u2"), ("id", "<u8")
-        arrays = ("indexes", "<u2", (self.field_count,)), ("values", "<f4", (len(self.columns),))
-        return np.dtype([*columns, ("has_card", "?"), ("amount", "<f4"), *arrays])
+        return _create_dtype(self.field_count, len(self.columns))
 
     def convert_rows(self, parts: Iterator[Rows], source: "Layout") -> Iterator[Rows]:
         """A column that `source` lacks is missing."""
@@ -53,11 +60,17 @@ class LocalRows(msgspec.Struct, frozen=True, array_like=True):
     data: bytes
 
 
+@cache
+def _create_encryptor(key: bytes, thread_id: int) -> CipherContext:
+    """ECB keeps no state between whole blocks, but a context admits only one call at a time."""
+    return Cipher(algorithms.AES(key), modes.ECB()).encryptor()
+
+
 def compute_keyed_hashes(codes: Codes, key: bytes) -> Codes:
     """Return half of the AES encryption of each code as its own block: a pseudorandom function."""
-    blocks = np.stack([codes, np.zeros_like(codes)], 1).astype("<u8")
-    data = Cipher(algorithms.AES(key), modes.ECB()).encryptor().update(blocks.tobytes())
-    return np.frombuffer(data, "<u8")[::2]
+    blocks = np.zeros(2 * len(codes), "<u8")
+    blocks[::2] = codes
+    return np.frombuffer(_create_encryptor(key, get_ident()).update(blocks.tobytes()), "<u8")[::2]
 
 
 def create_rows(batch: PackedBatch, layout: Layout, key: bytes, arrival_s: float) -> Rows:
@@ -66,8 +79,8 @@ def create_rows(batch: PackedBatch, layout: Layout, key: bytes, arrival_s: float
         4 + len(layout.columns), -1
     )
     rows, times_s = np.empty(batch.row_count, layout.create_dtype()), times.view(np.float64)
-    rows["time_s"] = np.where(times_s <= arrival_s + DAY_S, times_s, np.nan)
-    rows["has_card"] = has_card = (cards != 0) & (times_s <= arrival_s + DAY_S)
+    rows["time_s"] = np.where(is_timed := times_s <= arrival_s + DAY_S, times_s, np.nan)
+    rows["has_card"] = has_card = (cards != 0) & is_timed
     rows["day"], rows["indexes"] = min(arrival_s // DAY_S, DAY_LIMIT - 1), batch.view_indexes()
     rows["amount"] = amounts.view(np.float32)[1::2]
     for values, codes, (_, column_type) in zip(
@@ -90,7 +103,7 @@ def create_rows(batch: PackedBatch, layout: Layout, key: bytes, arrival_s: float
 
 def compute_event_days(rows: Rows) -> IntArray:
     """Rows without a time share the day 0."""
-    return np.asarray(np.nan_to_num(rows["time_s"] // DAY_S).clip(0, DAY_LIMIT - 1), np.int64)
+    return np.asarray(np.fmin(np.fmax(rows["time_s"] / DAY_S, 0), DAY_LIMIT - 1), np.int64)
 
 
 def find_resent_rows(rows: Rows) -> BoolArray:

@@ -187,7 +187,7 @@ function showQuality(status) {
   drawChart("level-chart", periods, createLines(...QUALITY_ROWS.slice(5, 7)), formatShare);
   setText("quality-detail", "Each row with an id and a time in the last 6 days is scored on arrival, before it trains. " +
     (maturityS ? `Its label counts after ${formatDuration(maturityS)}. ` : "") +
-    (quality.batch_interval > 1 ? `One in ${quality.batch_interval} labelled batches is evaluated. ` : "") +
+    (quality.batch_interval > 1 ? `One in ${quality.batch_interval} batches is evaluated. ` : "") +
     (quality.unevaluated_row_count ? `${quality.unevaluated_row_count} rows since the start were not evaluated. ` : "") +
     (recent?.fraud_weight > 1 ? "The frauds are estimated from a sample. " : "") + "Times are UTC.");
 }

@@ -1,0 +1,68 @@
+/* The buckets of a `CardIndex`. _card_index.pyi describes each function. */
+#include "native.h"
+
+enum { CARD_SHIFT = 24, BUCKET_SHIFT = 48 }; /* as in rows.py and card_index.py */
+
+typedef struct __attribute__((packed)) { /* HISTORY_DTYPE */
+    uint64_t key;
+    double time_s;
+    char values[8];
+} Row;
+
+/* Returns the first of `row_count` new rows, or NULL after an exception. */
+static Row *extend_bytearray(PyObject *array, Py_ssize_t row_count) {
+    Py_ssize_t size = PyByteArray_Size(array);
+    return PyByteArray_Resize(array, size + row_count * sizeof(Row)) < 0 ? NULL : (Row *)(PyByteArray_AsString(array) + size);
+}
+
+static PyObject *append_rows(PyObject *self, PyObject *args) {
+    BUFFER(history);
+    PyObject *buckets;
+    double start_s;
+    Py_ssize_t bucket_limit, interval_bytes, row_count = 0;
+    if (!PyArg_ParseTuple(args, "O!y*dnn", &PyDict_Type, &buckets, &history, &start_s, &bucket_limit, &interval_bytes)) return NULL;
+    REQUIRE(interval_bytes > 0);
+    OWNED(grown_buckets) = PySet_New(NULL);
+    if (!grown_buckets) return NULL;
+    for (const Row *row = history.buf, *end = row + COUNT(history, Row), *next; row < end; row = next) {
+        Py_ssize_t bucket = row->key >> BUCKET_SHIFT;
+        next = row + 1;
+        if (bucket >= bucket_limit || !(row->time_s >= start_s)) continue;
+        while (next < end && next->key >> BUCKET_SHIFT == (uint64_t)bucket && next->time_s >= start_s) next++;
+        OWNED(key) = PyLong_FromSsize_t(bucket);
+        OWNED(empty) = PyByteArray_FromStringAndSize(NULL, 0);
+        PyObject *array = key && empty ? PyDict_SetDefault(buckets, key, empty) : NULL;
+        if (!array) return NULL;
+        REQUIRE(PyByteArray_Check(array));
+        Py_ssize_t interval_count = PyByteArray_Size(array) / interval_bytes;
+        Row *copies = extend_bytearray(array, next - row);
+        if (!copies) return NULL;
+        memcpy(copies, row, (next - row) * sizeof(Row));
+        if (PyByteArray_Size(array) / interval_bytes > interval_count && PySet_Add(grown_buckets, key) < 0) return NULL;
+        row_count += next - row;
+    }
+    return Py_BuildValue("nO", row_count, grown_buckets);
+}
+
+static PyObject *copy_card_rows(PyObject *self, PyObject *args) {
+    BUFFER(cards);
+    PyObject *buckets, *result;
+    if (!PyArg_ParseTuple(args, "O!y*O!", &PyDict_Type, &buckets, &cards, &PyByteArray_Type, &result)) return NULL;
+    for (const uint64_t *card = cards.buf, *last = card + COUNT(cards, uint64_t) - 1; card <= last; card++) {
+        if (card < last && card[0] == card[1]) continue;
+        OWNED(key) = PyLong_FromSsize_t(*card >> (BUCKET_SHIFT - CARD_SHIFT));
+        PyObject *array = key ? PyDict_GetItemWithError(buckets, key) : NULL;
+        if (!array && PyErr_Occurred()) return NULL;
+        if (!array) continue;
+        REQUIRE(PyByteArray_Check(array) && array != result);
+        const Row *rows = (const Row *)PyByteArray_AsString(array), *end = rows + PyByteArray_Size(array) / sizeof(Row);
+        Py_ssize_t row_count = 0;
+        for (const Row *row = rows; row < end; row++) row_count += row->key >> CARD_SHIFT == *card;
+        Row *copies = extend_bytearray(result, row_count);
+        if (!copies) return NULL;
+        for (Py_ssize_t i = 0; i < row_count; rows++) copies[i] = *rows, i += rows->key >> CARD_SHIFT == *card;
+    }
+    Py_RETURN_NONE;
+}
+
+DEFINE_MODULE(_card_index, METHOD(append_rows), METHOD(copy_card_rows))
