@@ -51,6 +51,7 @@ def find_learners(bench_pid):
     paths = {
         child.pid: Path(f"/proc/{child.pid}/fd/2").resolve()
         for child in psutil.Process(bench_pid).children(recursive=True)
+        if child.name() != "heartbeat"  # It inherits its learner's log.
     }
     return {pid: path.parent.name for pid, path in paths.items() if path.name == "learner.log"}
 
