@@ -24,7 +24,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Disk writes fail, which stops ingest or releases. Check the data directory's disk.
+          summary: Disk writes or refits fail, which stops ingest, releases or scores. Check the disk, and write_failed in the log.
 
       - alert: MeshwellBudgetExhausted
         expr: meshwell_state{state="exhausted"} == 1

@@ -1,12 +1,9 @@
 """Known limits of an isolated or distant member. The journal has the reasons why they remain."""
 
-import shutil
-
 import pytest
 
 from meshwell.core import LearnerState
 from meshwell_testbed.faults import LinkFault
-from tests.core.network import Network
 from tests.core.test_isolated_start import list_served_rounds
 from tests.core.test_rollback import lose_disk, stop_others
 from tests.simulation.support import start_simulation
@@ -29,20 +26,6 @@ def test_wiped_member_answers_after_all_others_have_left(network):
     stop_others(network)
     lose_disk(network, "wipe")
     assert list_served_rounds(network, 500)
-
-
-@expect_failure("a lost state counts as current after a timeout with any neighbor")
-def test_two_wiped_members_serve_nothing_while_the_majority_is_away(tmp_path):
-    network = Network(tmp_path, 5)
-    network.run_rounds(100)
-    for slot in (2, 3, 4):
-        network.kill_learner(slot)
-    for slot in (0, 1):
-        network.kill_learner(slot)
-        shutil.rmtree(tmp_path / str(slot) / "data")
-    for slot in (0, 1):
-        network.start_learner(slot)
-    assert not list_served_rounds(network, 200)
 
 
 @expect_failure("an isolated start with an old image and an old clock equals an earlier start")

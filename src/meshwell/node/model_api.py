@@ -86,7 +86,11 @@ class ModelApi:
         codes, row_count = np.zeros(rows.row_count, np.uint8), len(indexes)
         if self._models.pinned_id:
             logits = self._models.get_model("local").compute_logits(batch.indexes[indexes])
-        elif not learner.can_score or self._scoring_batch_count >= MAX_SCORING_BATCH_COUNT:
+        elif (
+            not learner.can_score
+            or learner.has_failed_refit
+            or self._scoring_batch_count >= MAX_SCORING_BATCH_COUNT
+        ):
             self._unevaluated_row_count += row_count
             return b""
         else:

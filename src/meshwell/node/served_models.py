@@ -89,6 +89,9 @@ class ServedModels:
         """Return the model that scores as "local" or "snapshot"."""
         if name == "local" and self._pinned:
             return self._pinned
+        if name == "local" and self._learner.has_failed_refit:
+            message = "the local model's last refit failed; see write_failed in the learner's log"
+            raise HttpError(503, "not_ready", message)
         change_count, model = self._live.get(name, (None, None))
         if model is None or change_count != self._learner.change_count:
             new = ServedModel(self._spec_hash, self._learner.compute_parameters(name == "snapshot"))

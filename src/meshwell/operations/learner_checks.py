@@ -44,7 +44,8 @@ def check_running_learner(
         message = "it has not loaded the current files; look for reload_failed in its log"
         yield Finding(WARNING, "learner", message)
     if status["is_batch_log_failing"]:
-        yield Finding(FAILURE, "learner", "it cannot write batches; free space or repair the disk")
+        message = "it cannot write batches or refit; check the disk, and write_failed in its log"
+        yield Finding(FAILURE, "learner", message)
     if status["damaged_file_count"] or status["lost_id_share"]:
         message = (
             f"segment files were damaged, and {status['lost_id_share']:.2%} of all ids are fenced "

@@ -1,0 +1,22 @@
+# Two members that lost their disks served the untrained model
+
+**Found by** an independent tester.
+
+**Symptom.** Two of five members lost their disks, and started while the others were unreachable. After 8 s, both served snapshots with
+a gain share of -0.01, where they had served 0.61.
+
+**Cause.** Every member may have lost its disk, so a lost state counted as current after 40 rounds with any neighbor.
+
+| Option | Verdict |
+| --- | --- |
+| Wait while `Quorum` pauses | It ignores stopped members, and times out after 6 minutes. Both may have the only model. |
+| Wait for every member | One member that has left would block the recovery from a general loss. |
+| Wait for over half of the roster, or for a neighbor's trained state | Chosen. |
+
+**Fix.** In `StateExchange._merge_full_states`. The timeouts start again once most members are reachable, because those may be joining too.
+
+**Cost.** After a known loss, a learner answers 503 for as long as half of the roster is unreachable and no neighbor has a trained state that it
+can adopt. That includes a restored learner whose neighbors are all behind it. If the others have left for good, remove them from the roster.
+A majority that lost its disks still continues without the minority.
+
+**Test.** `tests/core/test_wiped_minority.py`.

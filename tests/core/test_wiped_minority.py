@@ -1,0 +1,75 @@
+"""Members that know that they lost their disks do not confirm each other's empty state."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from tests.core.network import DELAY_S, Network
+
+
+def train_alliance(directory, member_count):
+    network = Network(directory, member_count)
+    network.run_rounds(60)
+    for first_id in range(1, 20_000, 2_000):
+        for slot in network.learners:
+            rows = network.create_rows(range(first_id, first_id + 2_000), DELAY_S)
+            rows.labels[::20] = 1
+            network.send_rows(rows, slot=slot)
+        network.run_rounds(7)
+    network.run_rounds(80)
+    return network
+
+
+def wipe_disks(network, slots):
+    for slot in slots:
+        network.kill_learner(slot)
+        shutil.rmtree(network.directory / str(slot) / "data")
+    for slot in slots:
+        network.start_learner(slot)
+
+
+@pytest.mark.parametrize(
+    ("member_count", "wiped_count", "is_machine_on", "round_count"),
+    [(5, 2, True, 200), (5, 2, False, 2_000), (4, 2, True, 200), (9, 4, False, 400)],
+)
+def test_wiped_members_serve_nothing_until_the_others_return(
+    tmp_path, member_count, wiped_count, is_machine_on, round_count
+):
+    network = train_alliance(tmp_path, member_count)
+    expected = network.learners[0].get_snapshot().parameters
+    untrained = Network(tmp_path / "new", 2).learners[0].compute_parameters(True)
+    for slot in range(wiped_count, member_count):
+        network.kill_learner(slot, is_machine_on)
+    wipe_disks(network, range(wiped_count))
+    learners = list(network.learners.values())
+    network.run_rounds(round_count)
+    assert not any(learner.can_score or learner.get_snapshot() for learner in learners)
+    for slot in range(wiped_count, member_count):
+        network.start_learner(slot)
+    for _ in range(300):
+        network.run_rounds(1)
+        for snapshot in filter(None, (learner.get_snapshot() for learner in learners)):
+            error = np.linalg.norm(snapshot.parameters - expected)
+            assert error < 0.2 * np.linalg.norm(untrained - expected)
+    assert all(learner.get_snapshot() for learner in learners)
+
+
+def test_wiped_member_adopts_from_a_trained_neighbor_without_a_quorum(tmp_path):
+    network = train_alliance(tmp_path, 5)
+    for slot in 2, 3, 4:
+        network.kill_learner(slot, is_machine_on=False)
+    wipe_disks(network, [0])
+    network.run_rounds(100)
+    actual, expected = (network.learners[slot].get_snapshot().parameters for slot in (0, 1))
+    untrained = Network(tmp_path / "new", 2).learners[0].compute_parameters(True)
+    assert np.linalg.norm(actual - expected) < np.linalg.norm(actual - untrained) / 2
+
+
+def test_wiped_majority_continues(tmp_path):
+    network = train_alliance(tmp_path, 5)
+    for slot in 3, 4:
+        network.kill_learner(slot)
+    wipe_disks(network, range(3))
+    network.run_rounds(100)
+    assert all(learner.get_snapshot() for learner in network.learners.values())
