@@ -1,6 +1,10 @@
 """A large batch is applied in short steps, with the result of applying it at once."""
 
-import time
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -12,26 +16,31 @@ from meshwell.node.disk_writer import TRAINED_ROWS_PER_STEP
 from meshwell.privacy import id_memory
 from tests.core.network import DELAY_S, ROUND_INTERVAL_S, Network
 from tests.core.test_sharing import skip_time
+from tests.programs import find_program
+
+MAX_STEP_INSTRUCTION_COUNT = (
+    7_000_000  # 2 ms at the slowest step's rate; see journal/timed-step-test.md
+)
 
 
 def apply_batch(network, rows, step_row_count):
-    """Return the result, and the CPU time of each call that the event loop would make."""
-    learner, results, durations_s = network.learners[0], [], []
+    """Return the result. `getppid` marks both ends of each call that the event loop would make."""
+    learner, results = network.learners[0], []
 
-    def time_call(function, *arguments):
-        start_s = time.thread_time()
+    def run_step(function, *arguments):
+        os.getppid()
         result = function(*arguments)
-        durations_s.append(time.thread_time() - start_s)
+        os.getppid()
         return result
 
     sequence = learner.get_producer("p").next_sequence
-    time_call(learner.submit_batch, BatchRequest("p", sequence, None, rows), results.append)
+    run_step(learner.submit_batch, BatchRequest("p", sequence, None, rows), results.append)
     for queue in 3 * list(WriteQueue):
-        if write := time_call(learner.take_write, queue):
+        if write := run_step(learner.take_write, queue):
             network.stores[0].execute_write(write)
-            while not time_call(learner.complete_write, write, None, step_row_count):
+            while not run_step(learner.complete_write, write, None, step_row_count):
                 pass
-    return results[0], durations_s
+    return results[0]
 
 
 def start_network(directory):
@@ -51,7 +60,7 @@ def test_steps_give_the_same_answers_and_model(tmp_path, monkeypatch, step_row_c
             offsets_s = rng.choice([np.nan, -1e4, -50, -2 * DELAY_S, 1], 300)
             rows = network.create_rows(rng.integers(900, size=300), offsets_s)
             rows.labels[:] = rng.choice(labels, 300)
-            results.append(astuple(apply_batch(network, rows.pack_columns(), max_row_count)[0]))
+            results.append(astuple(apply_batch(network, rows.pack_columns(), max_row_count)))
         state, status = network.learners[0]._logged, network.learners[0].get_status()
         model_state = state.local_model.encode_state()
         return results, status.transaction_count, status.fraud_report_count, model_state
@@ -70,23 +79,40 @@ def test_each_step_has_its_own_transaction_times_before_the_first_neighbor(
     learner = network.restart_learner(0)
     reports = network.create_rows(range(1, 301), 10, LabelCode.FRAUD_REPORT)
     reports.transaction_times = reports.event_times - np.linspace(1, 10, 300)
-    assert apply_batch(network, reports, step_row_count)[0].scheduled_row_count == 300
+    assert apply_batch(network, reports, step_row_count).scheduled_row_count == 300
     times_s = [first_s for first_s, _ in learner._gate.scheduler._unconfirmed_reports.values()]
     assert times_s == reports.transaction_times.tolist()
 
 
-def test_no_step_of_the_largest_batch_holds_the_event_loop(tmp_path):
-    """Other programs only add CPU time, so each step counts with its best of three runs."""
-    runs = []
-    for run_index in range(3):
-        network, durations_s = start_network(tmp_path / str(run_index)), []
-        for first_id in range(1, 3 * MAX_ROW_COUNT, MAX_ROW_COUNT):
-            rows = network.create_rows(first_id + np.arange(MAX_ROW_COUNT), 100.0).pack_columns()
-            result, batch_durations_s = apply_batch(network, rows, TRAINED_ROWS_PER_STEP)
-            assert result.scheduled_row_count == MAX_ROW_COUNT
-            durations_s += batch_durations_s
-        runs.append(durations_s)
-    assert np.min(runs, axis=0).max() < 0.002
+def apply_largest_batches(directory):
+    network = start_network(Path(directory))
+    for first_id in range(1, 3 * MAX_ROW_COUNT, MAX_ROW_COUNT):
+        rows = network.create_rows(first_id + np.arange(MAX_ROW_COUNT), 100.0).pack_columns()
+        result = apply_batch(network, rows, TRAINED_ROWS_PER_STEP)
+        assert result.scheduled_row_count == MAX_ROW_COUNT
+
+
+def test_no_step_of_the_largest_batch_holds_the_event_loop(tmp_path, pytestconfig):
+    """Callgrind counts each step's instructions, also in native code, whatever the load."""
+    code = f"from {__name__} import apply_largest_batches as run; run({str(tmp_path)!r})"
+    options = "--tool=callgrind", "--dump-before=getppid", "--combine-dumps=yes", "--dump-line=no"
+    path = tmp_path / "counts"
+    subprocess.run(
+        [
+            find_program("valgrind"),
+            *options,
+            f"--callgrind-out-file={path}",
+            sys.executable,
+            "-c",
+            code,
+        ],
+        cwd=pytestconfig.rootpath,
+        env=os.environ | {"OPENBLAS_NUM_THREADS": "1", "PYTHONHASHSEED": "0"},
+        check=True,
+    )
+    counts = list(map(int, re.findall(r"(?m)^totals: (\d+)", path.read_text())))
+    assert len(counts) % 2 and len(counts) > 6 * MAX_ROW_COUNT // TRAINED_ROWS_PER_STEP
+    assert max(counts[1::2]) < MAX_STEP_INSTRUCTION_COUNT
 
 
 @pytest.mark.parametrize("step_row_count", [10_000, TRAINED_ROWS_PER_STEP])

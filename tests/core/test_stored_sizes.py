@@ -105,7 +105,7 @@ def test_each_step_adds_or_removes_few_waiting_reports(tmp_path, monkeypatch, st
 
     for name in "add_waiting_reports", "remove_waiting_reports":
         monkeypatch.setattr(join, name, partial(record_size, getattr(join, name)))
-    result, _ = apply_batch(network, create_reports(ids, network.now.wall_s), step_row_count)
+    result = apply_batch(network, create_reports(ids, network.now.wall_s), step_row_count)
     assert (result.unmatched_row_count, count_reports(network)) == (300, (0, 300))
     apply_batch(network, network.create_rows(ids, 0, TRANSACTION), step_row_count)
     assert count_reports(network) == (300, 0)

@@ -244,6 +244,15 @@ def test_restart_adds_no_information_to_an_upgraded_state(
     network.run_rounds(100)
     for slot in 3, 4:
         network.start_learner(slot)
+    if is_restored:  # The pair leaves its lost states only once it has reached most members.
+        network.run_rounds(100)
+        assert not network.learners[3].get_snapshot()
+        network.start_learner(2)
+        while not all(learner.get_snapshot() for learner in network.learners.values()):
+            network.run_rounds(1)
+        network.kill_learner(2, is_machine_on=False)
+        for slot in 3, 4:  # A new process expects the whole roster again.
+            network.restart_learner(slot)
     network.run_rounds(700)
     learner = network.learners[3]
     parameters, total = learner.get_snapshot().parameters, learner._shared._information.total.copy()
