@@ -248,8 +248,7 @@ def test_restart_adds_no_information_to_an_upgraded_state(
         network.run_rounds(100)
         assert not network.learners[3].get_snapshot()
         network.start_learner(2)
-        while not all(learner.get_snapshot() for learner in network.learners.values()):
-            network.run_rounds(1)
+        network.run_rounds(80)
         network.kill_learner(2, is_machine_on=False)
         for slot in 3, 4:  # A new process expects the whole roster again.
             network.restart_learner(slot)
