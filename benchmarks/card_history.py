@@ -101,7 +101,7 @@ def compute_features(columns):
         shares[history["merchant"]],
         compute_history(history, history, days, row_count),
     )
-    values, _ = table.create_columns(rows, features, days, labels.merchant_frauds, shares)
+    values = table.create_columns(rows, features, days, labels.merchant_frauds, shares)
     return np.column_stack([values, history["merchant"]]), table.category_indexes.tolist()
 
 

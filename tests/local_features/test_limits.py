@@ -5,7 +5,7 @@ import pytest
 
 from meshwell.core import WriteQueue
 from meshwell.features import RowKind
-from meshwell.local_features import card_index, history, model, store, training
+from meshwell.local_features import card_index, history, model, sampling, store
 from meshwell.local_features.card_index import MAX_CARD_ROW_COUNT
 from tests.local_features import test_learner
 from tests.local_features.test_learner import (
@@ -106,14 +106,14 @@ def test_row_before_the_indexed_rows_of_its_card_gets_no_term(member):
 
 
 def test_fit_reads_a_frequent_card_in_bounded_steps(tmp_path, monkeypatch):
-    monkeypatch.setattr(training, "MAX_TRAINED_CARD_ROW_COUNT", 1_000)
+    monkeypatch.setattr(sampling, "MAX_TRAINED_CARD_ROW_COUNT", 1_000)
     (earlier, later), results = create_history(), []
     for max_count in 10**6, 3_000:
         monkeypatch.setattr(store, "MAX_READ_CARD_ROW_COUNT", max_count)
         member = Member(tmp_path / str(max_count))
         for rows in earlier, create_frequent_cards(1):
             member.send_rows(rows, RowKind.LABELLED)
-        row_counts = record_row_counts(monkeypatch, model, "select_copies", 0)
+        row_counts = record_row_counts(monkeypatch, sampling, "select_history", 0)
         member.model.update_model()
         results.append(member.score_rows(later))
     assert max(row_counts) < len(earlier["hour"]) / 2

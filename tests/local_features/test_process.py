@@ -126,7 +126,7 @@ def test_quality_includes_the_terms(tmp_path, table):
         cluster.start()
         cluster.wait_until_ready()
         client.put_batch("history", 0, table[is_old].to_dict("list"))
-        wait_until(lambda: client.get_status()["local_features"]["tree_count"])
+        wait_until(lambda: not client.get_status()["local_features"]["pending_row_count"])
         rows = table[is_recent].drop(columns="is_fraud").to_dict("list")
         scores = client.score(rows)
         client.put_batch("nightly", 0, rows, kind="transactions")

@@ -5,7 +5,7 @@ import pytest
 
 from meshwell.features import RowKind
 from meshwell.features.local_columns import list_local_columns
-from meshwell.local_features import training
+from meshwell.local_features import sampling, training
 from tests.local_features import test_learner
 from tests.local_features.histories import DAY_S
 from tests.local_features.test_learner import (
@@ -25,23 +25,17 @@ class InputsFoundError(Exception):
 
 def compute_training_inputs(directory, columns):
     """Return the features from which a fit derives its bins, in the order of the rows' times."""
-    member, samples = Member(directory, local_columns=COLUMNS), []
+    member = Member(directory, local_columns=COLUMNS)
     member.send_rows(columns, RowKind.LABELLED)
-    take_sample = training.Sampler.take_sample
-
-    def record_sample(sampler):
-        samples.append(take_sample(sampler))
-        return samples[0]
 
     def raise_inputs(values, _):
         raise InputsFoundError(values)
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(training, "find_edges", raise_inputs)
-        patch.setattr(training.Sampler, "take_sample", record_sample)
         with pytest.raises(InputsFoundError) as error:
             member.model.update_model()
-    return error.value.args[0][samples[0].rows["time_s"].argsort()]
+    return error.value.args[0]
 
 
 @pytest.mark.parametrize(("row_index", "omitted"), [(5_000, []), (9_000, []), (9_000, ["card_id"])])
@@ -114,7 +108,7 @@ def test_equal_rows_give_equal_terms_at_any_timing(tmp_path):
 
 
 def test_copies_that_no_merge_has_removed_change_no_sample(tmp_path, monkeypatch):
-    monkeypatch.setattr(training, "MAX_CONTROL_COUNT", 10_000)
+    monkeypatch.setattr(sampling, "MAX_CONTROL_COUNT", 10_000)
     (earlier, later), members = create_history(), [Member(tmp_path / x) for x in "ab"]
     for copy_count, member in enumerate(members, 1):
         member.send_rows(earlier, RowKind.LABELLED)

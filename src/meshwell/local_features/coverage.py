@@ -1,7 +1,6 @@
 """Which UTC days the feed covers. A day that it lacks is no idle time of a card."""
 
 from collections import Counter, deque
-from collections.abc import Generator, Iterable
 from functools import lru_cache
 from statistics import median_low
 
@@ -12,8 +11,6 @@ from meshwell.local_features.rows import (
     DAY_LIMIT,
     MIN_USUAL_DAY_SHARE,
     compute_event_days,
-    find_resent_days,
-    find_resent_rows,
 )
 from meshwell.storage.transaction_segments import Rows
 
@@ -26,27 +23,6 @@ def count_cards(rows: Rows) -> Counter[int]:
     pairs.sort()
     pairs = np.concatenate([pairs[:1], pairs[1:][pairs[1:] != pairs[:-1]]])
     return Counter((pairs & DAY_LIMIT - 1).tolist())
-
-
-def count_stored_rows(
-    parts: Iterable[Rows],
-) -> Generator[None, None, tuple[int, list[int], Counter[int]]]:
-    """Return the number of rows, the days that were resent whole, and each day's cards.
-
-    No card may be split between two of `parts`.
-    """
-    # Of original and of resent rows.
-    row_counts, card_counts = np.zeros((2, DAY_LIMIT), int), (Counter[int](), Counter[int]())
-    for rows in parts:
-        is_resent = find_resent_rows(rows)
-        np.add.at(row_counts, (1 * is_resent, compute_event_days(rows)), 1)
-        for counts, is_counted in zip(card_counts, (~is_resent, is_resent), strict=True):
-            counts.update(count_cards(rows.compress(is_counted & rows["has_card"])))
-        yield
-    days = find_resent_days(*row_counts)
-    row_counts[0, days] = row_counts[:, days].max(0)
-    resent_card_counts = Counter({day: card_counts[1][day] for day in days})
-    return int(row_counts[0].sum()), days, card_counts[0] | resent_card_counts
 
 
 def find_covered_days(card_counts: Counter[int], end_day: int = DAY_LIMIT) -> IntArray:

@@ -56,7 +56,7 @@ def compute_history(
     `max_later_count` rows from its time on.
     """
     features = np.full((len(queries), len(HISTORY_FEATURES)), np.nan, np.float32)
-    rows = history.take(np.lexsort((history["key"], history["time_s"], history["key"] >> 24)))
+    rows = history.take(history["key"].argsort())
     days = covered_days.astype(np.int64)
     _local_features.compute_history(queries, rows, days, CARD_MASK, max_later_count, features)
     return features
@@ -67,17 +67,19 @@ class MerchantFrauds:
 
     def __init__(self, frauds: Rows) -> None:
         self._bounds = []
+        times_s, known_s = frauds["time_s"].copy(), frauds["known_s"].copy()
+        bases = frauds["merchant"] * 2.0**34
         for window_s in FRAUD_WINDOWS_S:
-            rows = frauds[frauds["known_s"] < frauds["time_s"] + window_s]
-            times_s = np.maximum(rows["known_s"], rows["time_s"]), rows["time_s"] + window_s
-            self._bounds.append([np.sort(rows["merchant"] * 2.0**34 + x) for x in times_s])
+            is_counted = known_s < times_s + window_s
+            bounds_s = np.maximum(known_s, times_s), times_s + window_s
+            self._bounds.append([np.sort((bases + x)[is_counted]) for x in bounds_s])
 
-    def count_frauds(self, merchants: Rows, times_s: Float64Array) -> list[Float64Array]:
+    def count_frauds(self, merchants: Rows, times_s: Float64Array) -> Float64Array:
         keys = merchants * 2.0**34 + times_s
-        return [
-            1.0 * starts.searchsorted(keys) - ends.searchsorted(keys)
-            for starts, ends in self._bounds
-        ]
+        keys, counts = keys[order := keys.argsort()], np.empty((len(self._bounds), len(keys)))
+        for window_counts, (starts, ends) in zip(counts, self._bounds, strict=True):
+            window_counts[order] = starts.searchsorted(keys) - ends.searchsorted(keys)
+        return counts
 
 
 def select_pending_rows(scored: Rows, ingested: Rows) -> Rows:

@@ -27,6 +27,26 @@ def find_members(sorted_ids: NDArray[np.uint64], ids: NDArray[np.uint64]) -> Boo
     return np.asarray(sorted_ids.searchsorted(ids) < sorted_ids.searchsorted(ids, "right"))
 
 
+def _resolve_statements(statements: bytes) -> Rows:
+    """Return those that stand, in the order of their ids."""
+    rows = np.frombuffer(statements, STATEMENT_DTYPE).copy()
+    rows["time_s"][rows["time_s"] < 0] = np.nan  # The join has `-arrival_s` for a missing time.
+    updates = rows[is_update := rows["code"] == LabelCode.TRANSACTION]
+    rows = rows[~is_update]
+    updates = updates[updates["id"].argsort(kind="stable")]
+    is_updated = find_members(updates["id"], rows["id"])
+    updates = updates[updates["id"].searchsorted(rows["id"][is_updated], "right") - 1]
+    for name in "time_s", "merchant":
+        rows[name][is_updated] = updates[name]
+    is_report = rows["code"] >= LabelCode.FRAUD_REPORT
+    ranks = rows["code"] * is_report, np.where(is_report, rows["known_s"], 0)
+    numbers = number_transactions(rows["id"], rows["time_s"], np.zeros(len(rows), np.int8))
+    rows = rows[order := np.lexsort((*ranks, numbers))]
+    rows = rows[(np.diff(numbers[order], append=-1) != 0) & (rows["code"] != LabelCode.LEGITIMATE)]
+    rows["known_s"] = np.where(rows["code"] == LabelCode.FRAUD, rows["time_s"], rows["known_s"])
+    return np.asarray(rows)
+
+
 class LabelTable:
     """Has every report and retraction, every label 1, and each label 0 that corrects one.
 
@@ -70,28 +90,25 @@ class LabelTable:
 
     def merge_statements(self, new: bytes, first_day: int) -> Callable[[], None]:
         """Any thread may call this with a copy of `self.new`. The result applies the merge."""
-        rows = np.frombuffer(self.merged + new, STATEMENT_DTYPE).copy()
-        rows["time_s"][rows["time_s"] < 0] = np.nan  # The join has `-arrival_s` for a missing time.
-        updates = rows[is_update := rows["code"] == LabelCode.TRANSACTION]
-        rows = rows[~is_update]
-        updates = updates[updates["id"].argsort(kind="stable")]
-        is_updated = find_members(updates["id"], rows["id"])
-        updates = updates[updates["id"].searchsorted(rows["id"][is_updated], "right") - 1]
-        for name in "time_s", "merchant":
-            rows[name][is_updated] = updates[name]
-        is_report = rows["code"] >= LabelCode.FRAUD_REPORT
-        ranks = rows["code"] * is_report, np.where(is_report, rows["known_s"], 0)
-        numbers = number_transactions(rows["id"], rows["time_s"], np.zeros(len(rows), np.int8))
-        rows = rows[order := np.lexsort((*ranks, numbers))]
-        is_last = np.diff(numbers[order], append=-1) != 0
-        rows = rows[is_last & (rows["day"] >= first_day) & (rows["code"] != LabelCode.LEGITIMATE)]
-        rows["known_s"] = np.where(rows["code"] == LabelCode.FRAUD, rows["time_s"], rows["known_s"])
-        rows = rows[np.sort(rows["day"].argsort(kind="stable")[-MAX_STATEMENT_COUNT:])]
-        frauds: Rows = rows[rows["code"] != LabelCode.RETRACTION]
+        old, ids = np.frombuffer(self.merged, STATEMENT_DTYPE), np.frombuffer(new, STATEMENT_DTYPE)
+        is_kept = ~find_members(np.sort(ids["id"]), old["id"])
+        changed = _resolve_statements(old.compress(~is_kept).tobytes() + new)
+        rows = np.frombuffer(b"".join([self.merged, changed.tobytes()]), STATEMENT_DTYPE)
+        order = np.flatnonzero(
+            np.append(is_kept, np.ones(len(changed), bool)) & (rows["day"] >= first_day)
+        )
+        order = order[rows["id"][order].argsort(kind="stable")]  # of two sorted runs
+        if len(order) > MAX_STATEMENT_COUNT:
+            order = np.delete(
+                order, rows["day"][order].argsort(kind="stable")[:-MAX_STATEMENT_COUNT]
+            )
+        rows = rows.take(order)
+        frauds = rows.compress(rows["code"] != LabelCode.RETRACTION)
         results = frauds["id"].copy(), frauds["time_s"].copy(), MerchantFrauds(frauds)
+        merged = rows.tobytes()
 
         def apply_merge() -> None:
-            self.merged, self.new = rows.tobytes(), self.new[len(new) :]
+            self.merged, self.new = merged, self.new[len(new) :]
             self.fraud_ids, self._fraud_times_s, self.merchant_frauds = results
 
         return apply_merge

@@ -1,11 +1,12 @@
 """The state of the local features. Apart from scored rows and the fit, the batch log defines it."""
 
 import math
-from collections import Counter
+import time
 from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
+from copy import copy
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 
 import msgspec
 import numpy as np
@@ -14,7 +15,7 @@ from meshwell.arrays import Float64Array, IntArray
 from meshwell.features import EncodedBatch, FeatureSpec, LabelCode, PackedBatch
 from meshwell.features.local_columns import LocalColumns
 from meshwell.local_features.card_index import BUCKET_COUNT, CardIndex, join_rows, select_history
-from meshwell.local_features.coverage import count_cards, count_stored_rows, find_covered_days
+from meshwell.local_features.coverage import count_cards, find_covered_days
 from meshwell.local_features.history import ArrivingRows, CardHistory
 from meshwell.local_features.labels import STATEMENT_DTYPE, LabelTable
 from meshwell.local_features.rows import (
@@ -32,8 +33,10 @@ from meshwell.local_features.rows import (
     has_local_values,
     select_copies,
 )
+from meshwell.local_features.sampling import StoreSummary, draw_sample
+from meshwell.local_features.schedule import FitSchedule
 from meshwell.local_features.store import LocalRowStore, StoreStates
-from meshwell.local_features.training import FeatureTable, Fit, Sampler, fit_trees
+from meshwell.local_features.training import FeatureTable, Fit, fit_trees
 from meshwell.local_features.trees import TREE_DTYPE
 from meshwell.storage import StorageError
 from meshwell.storage.segments import SegmentDirectory, SegmentShape, SegmentTask
@@ -43,11 +46,7 @@ from meshwell.storage.transaction_segments import Rows
 INDEXED_DAY_COUNT, MAX_FULLY_INDEXED_ROW_COUNT = 45, 2_000_000
 MAX_START_ROW_COUNT = 200_000  # A start indexes so few rows itself, and others after it serves.
 MERGED_STATEMENTS_PER_S = 20_000
-# A fit follows a change of this share of the rows or frauds. After a smaller change it waits for an
-# interval that grows with the rows.
-BULK_SHARE, BULK_INTERVAL_S = 0.03, 2.0
-FIT_INTERVAL_S, FITTED_ROWS_PER_S = 300.0, 2_000
-MAX_FIT_TIME_SHARE = 0.1  # while rows keep arriving
+MIN_MERGE_INTERVAL_S, BULK_INTERVAL_S = 1.0, 2.0
 STEPS_PER_TASK = 16  # so that a fit delays no refit of the local model
 RECENT_SCORE_COUNT = 20_000
 ROWS_PER_STEP = 100  # of a request for scores; a few milliseconds
@@ -125,8 +124,10 @@ class LocalFeatureModel:
             self._change_counts[0] = self._store.count_rows()
         self._fit_steps: FitSteps | None = None
         self._is_step_running, self._score_counts = False, np.zeros(3, int)
-        self._first_day, self._fit_time_s, self._merge_time_s, self._check_time_s = 0, 0.0, 0.0, 0.0
-        self._fit_start_s, self._checked_count = 0.0, 0  # changes at the last check
+        self._first_day, self._merge_time_s, self._check_time_s = 0, 0.0, 0.0
+        self._schedule = FitSchedule()
+        self._copy_count = 0  # the stored rows that the last fit did not count
+        self._index_scope: tuple[float, int, list[int]] | None = None
         scored_rows = join_rows([state.scored_rows])
         self._history = CardHistory(scored_rows, state.newest_time_s, state.card_counts)
         if self._store.count_rows() <= MAX_START_ROW_COUNT:
@@ -287,8 +288,8 @@ class LocalFeatureModel:
         if self._is_step_running:  # A read failed.
             self._fit_steps, self._is_step_running = None, False
             self._check_time_s = wall_s
-            self._fit_time_s = self._fit_start_s and wall_s
         merge_interval_s = len(labels.merged) / STATEMENT_DTYPE.itemsize / MERGED_STATEMENTS_PER_S
+        merge_interval_s = max(merge_interval_s, MIN_MERGE_INTERVAL_S)
         if labels.new and abs(wall_s - self._merge_time_s) >= merge_interval_s:
             self._merge_time_s = wall_s
             first_day = self._first_day - self._horizon_day_count  # A resent row expires later.
@@ -297,14 +298,15 @@ class LocalFeatureModel:
             if not self.is_used or abs(wall_s - self._check_time_s) < BULK_INTERVAL_S:
                 return None
             self._check_time_s = wall_s
+            sizes = np.array([self._store.count_rows(), len(labels.fraud_ids)])
             if not self._history.indexes[0].bucket_limit:
                 self._fit_steps = self._start_load()
-            elif self._is_fit_due(abs(wall_s - self._fit_time_s)):
-                self._fit_steps, self._fit_start_s = self._start_fit(), wall_s
+            elif self._schedule.is_due(wall_s, self._change_counts, sizes):
+                self._schedule.start_fit(wall_s)
+                self._fit_steps = self._start_fit()
+                self._merge_time_s = 0.0  # Scores get the fit's labels before its trees.
             else:
                 return None
-        if self._fit_start_s:  # A load delays no first fit.
-            self._fit_time_s = wall_s
         self._is_step_running, self._check_time_s = True, wall_s
         return partial(self._run_steps, self._fit_steps)
 
@@ -349,90 +351,84 @@ class LocalFeatureModel:
             *self._score_counts.tolist(),
         )
 
-    def _is_fit_due(self, age_s: float) -> bool:
-        checked_count, self._checked_count = self._checked_count, self._change_counts.sum()
-        duration_s = abs(self._fit_time_s - self._fit_start_s)
-        if checked_count != self._checked_count and age_s < duration_s / MAX_FIT_TIME_SHARE:
-            return False
-        sizes = self._store.count_rows(), len(self._labels.fraud_ids)
-        bulk_counts = np.minimum(BULK_SHARE * np.array(sizes), MAX_FULLY_INDEXED_ROW_COUNT)
-        is_old = age_s >= FIT_INTERVAL_S + sizes[0] / FITTED_ROWS_PER_S
-        return bool((self._change_counts > (0 if is_old else bulk_counts)).any())
-
-    def _find_index_start(self, card_counts: Counter[int], row_count: int) -> float:
-        days = find_covered_days(card_counts)
-        if row_count <= MAX_FULLY_INDEXED_ROW_COUNT or len(days) <= INDEXED_DAY_COUNT:
-            return -math.inf
-        return float(days[-INDEXED_DAY_COUNT] * DAY_S)
+    def _get_index_scope(self) -> tuple[float, int, list[int]]:
+        """Return the first time, the first day of arrival and the resent days of a new index."""
+        days, start_s = find_covered_days(self._history.card_counts), -math.inf
+        row_count = self._store.count_rows() - self._copy_count
+        if row_count > MAX_FULLY_INDEXED_ROW_COUNT and len(days) > INDEXED_DAY_COUNT:
+            start_s = float(days[-INDEXED_DAY_COUNT] * DAY_S)
+        return start_s, self._first_day, self._resent_days
 
     def _start_load(self) -> FitSteps:
-        """Index the stored rows. Until then, no card gets a term."""
+        """Index the stored rows. Until the first load ends, no card gets a term."""
         self._history.start_index()
-        index = CardIndex(
-            self._find_index_start(self._history.card_counts, self._store.count_rows())
-        )
-        first_day = int(max(0, index.start_s / DAY_S - 1))  # A row arrives at most a day early.
-        cards = self._store.read_cards(self._layout, first_day)
+        index = CardIndex((scope := self._get_index_scope())[0])
+        first_day = int(max(self._first_day, index.start_s / DAY_S - 1))  # It may be a day early.
+        cards = self._store.create_reader(self._layout, first_day)()
+
+        def apply_load() -> None:
+            self._history.replace_index(index)
+            self._index_scope = scope
 
         def generate_steps() -> FitSteps:
             for rows in cards:
-                index.add_cards(
-                    self._select_card_rows(rows[select_copies(rows, self._resent_days)])
-                )
+                index.add_cards(self._select_card_rows(rows.take(select_copies(rows, scope[2]))))
                 if index.bucket_limit < BUCKET_COUNT:
                     break
                 yield None
-            yield partial(self._history.replace_index, index)
-
-        return generate_steps()
-
-    def _start_fit(self) -> FitSteps:
-        self._history.start_index()
-        counted, cards = (self._store.read_cards(self._layout, self._first_day) for _ in range(2))
-        old_card_counts, change_counts = (
-            self._history.card_counts.copy(),
-            self._change_counts.copy(),
-        )
-        labels, table = LabelTable(b""), self._table
-        statements = self._labels.merged + self._labels.new
-
-        def generate_steps() -> FitSteps:
-            labels.merge_statements(statements, 0)()
-            row_count, resent_days, card_counts = yield from count_stored_rows(counted)
-            index = CardIndex(self._find_index_start(card_counts, row_count))
-            covered_days = find_covered_days(card_counts)
-            sampler = Sampler(row_count, labels, resent_days, covered_days)
-            for rows in cards:
-                rows = rows[select_copies(rows, resent_days)]
-                index.add_cards(self._select_card_rows(rows))
-                sampler.add_cards(rows, select_history(rows, table.merchant_field))
-                yield None
-            fit = yield from fit_trees(sampler, table, labels.merchant_frauds)
             old_indexes = self._history.indexes[:-1]
-
-            def apply_fit() -> None:
-                self._history.replace_index(index)
-                self._history.card_counts = (
-                    self._history.card_counts - old_card_counts + card_counts
-                )
-                self._fit, self._fit_table = fit, table
-                if self._has_original_rows:
-                    self._resent_days = resent_days
-                self._change_counts -= change_counts
-
-            yield apply_fit
+            yield apply_load
             for old_index in old_indexes:  # On the event loop, this would take time for each row.
                 while old_index.buckets:
                     old_index.buckets.popitem()
 
         return generate_steps()
 
+    def _start_fit(self) -> FitSteps:
+        read_cards = self._store.create_reader(self._layout, self._first_day)
+        old_card_counts, stored_count = self._history.card_counts.copy(), self._store.count_rows()
+        guess = StoreSummary(stored_count - self._copy_count, self._resent_days, old_card_counts)
+        labels, table, change_counts = copy(self._labels), self._table, self._change_counts.copy()
+        statements, loads = bytes(labels.new), list[FitSteps]()
+
+        def apply_summary(summary: StoreSummary) -> None:
+            self._history.card_counts -= old_card_counts
+            self._history.card_counts += summary.card_counts
+            self._copy_count = stored_count - summary.row_count
+            if self._has_original_rows:
+                self._resent_days = summary.resent_days
+            # Once no row is pending, the index is that of a start, whatever the order of arrival.
+            is_idle = (self._change_counts == change_counts).all()
+            if is_idle or self._index_scope != self._get_index_scope():
+                loads.append(self._start_load())
+
+        def apply_fit(fit: Fit | None) -> None:
+            self._fit, self._fit_table = fit, table
+            self._change_counts -= change_counts
+
+        def generate_steps() -> FitSteps:
+            labels.merge_statements(statements, 0)()
+            sample, summary = yield from draw_sample(
+                read_cards, labels, table.merchant_field, guess
+            )
+            days = find_covered_days(summary.card_counts)
+            fit = yield from fit_trees(sample, days, table, labels.merchant_frauds)
+            del sample
+            yield partial(apply_summary, summary)
+            yield from chain(*loads)
+            yield partial(apply_fit, fit)
+
+        return generate_steps()
+
     def _run_steps(self, steps: FitSteps) -> Callable[[], None]:
-        step_count, result = 0, None
-        for result in islice(steps, STEPS_PER_TASK):
-            step_count += 1
-            if result:
-                break
+        step_count, result, start_s = 0, None, time.thread_time()
+        try:
+            for result in islice(steps, STEPS_PER_TASK):
+                step_count += 1
+                if result:
+                    break
+        finally:
+            self._schedule.cpu_s += time.thread_time() - start_s
 
         def apply_result() -> None:
             self._is_step_running = False

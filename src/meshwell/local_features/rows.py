@@ -140,9 +140,11 @@ def select_copies(rows: Rows, resent_days: Sequence[int], is_by_card: bool = Tru
     It is the resent one, or else the one that the join preferred, or else the first. Resent rows
     count only on `resent_days`. If `is_by_card`, copies with different cards all stay.
     """
-    is_used = ~find_resent_rows(rows) | np.isin(compute_event_days(rows), resent_days)
     sources = (rows["key"] & SOURCE_MASK).astype(np.int8)
     ids = rows["id"] ^ (rows["key"] >> 24) * np.uint64(is_by_card)
+    if not sources.any() and np.diff(np.sort(ids)).all():
+        return np.arange(len(rows))
+    is_used = ~find_resent_rows(rows) | np.isin(compute_event_days(rows), resent_days)
     order = (-sources).argsort(kind="stable")
     order = order[is_used[order]]
     numbers = number_transactions(ids[order], rows["time_s"][order], sources[order])

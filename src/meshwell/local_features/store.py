@@ -10,27 +10,29 @@ from meshwell.storage.transaction_segments import Rows, merge_rows
 from meshwell.storage.transaction_store import TransactionStore, TransactionStoreState
 
 StoreStates = list[tuple[Layout, TransactionStoreState]]
-PART_ROW_COUNT = 50_000
+PART_ROW_COUNT = 16_000
 MAX_READ_CARD_ROW_COUNT = 32_768  # A read yields only a card's latest rows, with their copies.
 
 
-def _limit_cards(data: bytearray, dtype: np.dtype[np.void]) -> Rows:
-    rows, count = np.frombuffer(data, dtype), MAX_READ_CARD_ROW_COUNT
-    cards = rows["key"] >> 24
+def _limit_cards(parts: list[Rows], dtype: np.dtype[np.void]) -> Rows:
+    rows = np.frombuffer(b"".join(part.view(np.uint8).data for part in parts), dtype)
+    cards, count = rows["key"] >> 24, MAX_READ_CARD_ROW_COUNT
     return select_latest_rows(rows, count) if (cards[count:] == cards[:-count]).any() else rows
 
 
 def _group_cards(parts: Iterator[Rows], dtype: np.dtype[np.void]) -> Iterator[Rows]:
     """Yield `parts` again, so that no card is split between two. Each yield takes bounded work."""
-    data, kept_bytes = bytearray(), 0
-    for part in parts:
-        data += part.tobytes()
-        if len(data) - kept_bytes >= PART_ROW_COUNT * dtype.itemsize:
-            rows = _limit_cards(data, dtype)
+    group: list[Rows] = []
+    row_count = 0
+    step = PART_ROW_COUNT // 2
+    for part in (x[start : start + step] for x in parts for start in range(0, len(x), step)):
+        group.append(part)
+        if (row_count := row_count + len(part)) >= PART_ROW_COUNT:
+            rows = _limit_cards(group, dtype)
             cards = rows["key"] >> 24
             yield rows[: (end := cards.searchsorted(cards[-1]))]
-            kept_bytes = len(data := bytearray(rows[end:].tobytes()))
-    yield _limit_cards(data, dtype)
+            group, row_count = [rows[end:]], 0
+    yield _limit_cards(group, dtype)
 
 
 class LocalRowStore:
@@ -52,23 +54,31 @@ class LocalRowStore:
         """Copies count too, until a merge removes them."""
         return sum(store.count_rows() for store in self.stores.values())
 
-    def read_cards(self, layout: Layout, first_day: int) -> Iterator[Rows]:
-        """Return the used rows that arrived from `first_day` on, in parts with whole cards.
+    def create_reader(self, layout: Layout, first_day: int) -> Callable[[], Iterator[Rows]]:
+        """The result yields the rows in use that arrived from `first_day` until now, by cards.
 
-        Any thread may iterate, and no segment may be deleted meanwhile.
+        Any thread may call it, also repeatedly. No segment may be deleted meanwhile.
         """
-        readers = [
-            reader if source == layout else layout.convert_rows(reader, source)
+        dtype = layout.create_dtype()
+        stores = {
+            source: self._open_store(source, store.get_state())
             for source, store in self.stores.items()
             if source.key_digest == layout.key_digest
-            for reader in store.create_readers(first_day)
-        ]
-        dtype = layout.create_dtype()
-        parts = (
-            rows.compress((rows["day"] >= first_day) & (rows["key"] & SOURCE_MASK != UNUSED_SOURCE))
-            for rows in merge_rows(readers, dtype)
-        )
-        return _group_cards(parts, dtype)
+        }
+
+        def select_used_rows(rows: Rows) -> Rows:
+            is_used = (rows["day"] >= first_day) & (rows["key"] & SOURCE_MASK != UNUSED_SOURCE)
+            return rows if is_used.all() else rows.compress(is_used)
+
+        def read_cards() -> Iterator[Rows]:
+            readers = [
+                reader if source == layout else layout.convert_rows(reader, source)
+                for source, store in stores.items()
+                for reader in store.create_readers(first_day)
+            ]
+            return _group_cards(map(select_used_rows, merge_rows(readers, dtype)), dtype)
+
+        return read_cards
 
     def create_write_task(self, first_day: int) -> SegmentTask | None:
         return next(

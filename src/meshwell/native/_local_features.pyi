@@ -13,13 +13,8 @@ def compute_history(
     features: _Array,
     /,
 ) -> None:
-    """Write the float32 `HISTORY_FEATURES` of each query. `history` is sorted by card and time.
+    """Write the float32 `HISTORY_FEATURES` of each query. `history` is sorted by card.
 
-    A query is skipped if its card has over `max_later_count` rows from its time on.
+    It sorts each card's rows by time, in place. A query is skipped if its card has over
+    `max_later_count` rows from its time on.
     """
-
-def add_histograms(bins: _Array, nodes: _Array, derivatives: _Array, sums: _Array, /) -> None:
-    """Add each row's two derivatives to `sums[node, feature, bin]` for each of its features."""
-
-def add_trees(bins: _Array, feature_count: int, trees: _Array, logits: _Array, /) -> None:
-    """Add to each row's logit its leaf of each tree."""

@@ -10,7 +10,7 @@ from meshwell.features import RowKind
 from meshwell.local_features.card_index import HISTORY_DTYPE, MAX_INDEXED_ROW_COUNT
 from meshwell.local_features.model import INDEXED_DAY_COUNT, MAX_FULLY_INDEXED_ROW_COUNT
 from meshwell.local_features.rows import Layout
-from meshwell.local_features.training import MAX_CONTROL_COUNT
+from meshwell.local_features.sampling import MAX_CONTROL_COUNT
 from meshwell.node.served_models import HISTORY_FILE_NAME
 from meshwell.operations.findings import OK, WARNING, Finding
 from meshwell.privacy.id_retention import IdRetention

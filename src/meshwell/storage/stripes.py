@@ -79,14 +79,18 @@ def locate_block(parts: Sequence[SegmentShape], index: int) -> tuple[SegmentShap
 
 
 def scan_stripes(
-    directory: SegmentDirectory, parts: Sequence[SegmentShape], start: int, end: int
+    directory: SegmentDirectory,
+    parts: Sequence[SegmentShape],
+    start: int,
+    end: int,
+    min_bytes: int = 0,
 ) -> Iterator[list[Block]]:
     """Yield the blocks from `start` up to `end`. A block that cannot be repaired is None.
 
     Raises StorageError if a failed read is what keeps a stripe from being repaired.
     """
     width = _get_width(parts)
-    step = max(1, SCAN_BYTES // (width * parts[0].block_bytes))
+    step = max(1, max(SCAN_BYTES, min_bytes) // (width * parts[0].block_bytes))
     end_stripe = math.ceil(end / width)
     for first_stripe in range(start // width, end_stripe, step):
         indexes = range(first_stripe, min(first_stripe + step, end_stripe))

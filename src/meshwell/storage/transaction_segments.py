@@ -45,9 +45,12 @@ def sort_rows(rows: Rows) -> Rows:
     keys = rows["key"].copy()
     keys = keys.take(order := keys.argsort())
     if not (is_last := np.append(keys[1:] != keys[:-1], True)[: len(keys)]).all():
+        ties = np.flatnonzero(~is_last | np.append(False, ~is_last[:-1]))
         ids = rows["id" if "id" in (rows.dtype.names or ()) else "key"]
-        ids = ids.take(order := np.lexsort((rows["day"], ids, rows["key"])))
-        order = order[is_last | np.append(ids[1:] != ids[:-1], True)]
+        indexes = order[ties]
+        order[ties] = indexes[np.lexsort((indexes, rows["day"][indexes], ids[indexes], keys[ties]))]
+        is_last[ties[:-1]] |= np.diff(ids[order[ties]]) != 0
+        order = order[is_last]
     return rows.take(order)
 
 
@@ -101,10 +104,15 @@ def write_rows(
 
 
 def read_rows(
-    directory: SegmentDirectory, segment: TransactionSegment, dtype: np.dtype[np.void]
+    directory: SegmentDirectory,
+    segment: TransactionSegment,
+    dtype: np.dtype[np.void],
+    min_bytes: int = 0,
 ) -> Iterator[Rows]:
     """Yield the rows in order, without those of lost blocks. The last row may repeat."""
-    for blocks in scan_stripes(directory, segment.list_shapes(), 0, segment.count_blocks()):
+    for blocks in scan_stripes(
+        directory, segment.list_shapes(), 0, segment.count_blocks(), min_bytes
+    ):
         if data := b"".join(filter(None, blocks)):
             yield pad_rows(data, dtype, segment.padding)
 

@@ -37,6 +37,7 @@ MAX_CHECKPOINT_ROW_COUNT = 2_048  # More are flushed, so that only one checkpoin
 MAX_MEMORY_ROW_COUNT = 20 * FLUSH_ROW_COUNT  # reached if segment writes hang or fail
 FAN_IN, FINAL_TIER = 48, 2
 STEPS_PER_TASK = 32  # of a merge, which can take minutes and must not delay a lookup
+READ_BUFFER_BYTES = 8_000_000  # of `create_readers`, for all segments
 MERGE_RETRY_FLUSH_COUNT = 16  # until a merge as large as a failed one is tried again
 
 
@@ -143,9 +144,13 @@ class TransactionStore:
     def create_readers(self, first_day: int) -> list[Iterator[Rows]]:
         """Return the arguments of `merge_rows` for the present rows, at least from `first_day`."""
         new_rows = [np.frombuffer(bytes(self._new_rows), self.dtype)] if self._new_rows else []
-        segments = (item for item in self._segments if item.last_day >= first_day)
+        segments = [item for item in self._segments if item.last_day >= first_day]
+        share = READ_BUFFER_BYTES / max(1, _count_rows(segments))  # Each read has as many keys.
         return [
-            *(read_rows(self._directory, x, self.dtype) for x in segments),
+            *(
+                read_rows(self._directory, x, self.dtype, int(share * x.row_count))
+                for x in segments
+            ),
             map(sort_rows, new_rows),
         ]
 
@@ -237,7 +242,10 @@ class TransactionStore:
         if len(self._new_rows) >= MAX_CHECKPOINT_ROW_COUNT * self.dtype.itemsize:
             self._flush_row_count = MAX_CHECKPOINT_ROW_COUNT
         obsolete_ids, self._obsolete_segment_ids = self._obsolete_segment_ids, []
-        return TransactionStoreState(self._segments.copy(), bytes(self._new_rows)), obsolete_ids
+        return self.get_state(), obsolete_ids
+
+    def get_state(self) -> TransactionStoreState:
+        return TransactionStoreState(self._segments.copy(), bytes(self._new_rows))
 
     def _complete_search(self, search: Search) -> None:
         search.is_complete = True
