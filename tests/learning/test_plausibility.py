@@ -25,4 +25,4 @@ def test_state_may_unlearn_only_uncertain_weights(indexes, size, variance, expec
         model.state.weights[indexes] = model_factor * weights
         model.state.log_variances[1:-1] = np.log(variance)
     part = other.state.decode_part(other.state.encode_part())
-    assert assess_part(SETTINGS, FIELD_SIZES, rule, part) is expected
+    assert assess_part(rule, part) is expected

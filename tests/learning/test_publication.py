@@ -56,4 +56,4 @@ def test_state_that_calls_every_row_fraud_is_impossible(has_late_labels):
     other.state.log_variances[-1 if has_late_labels else 0] -= 3
     other.state.calibration[1] = np.log(2)  # the age from which the intercept is derived
     part = other.state.decode_part(other.state.encode_part())
-    assert assess_part(settings, SIZES, own, part) is Plausibility.IMPOSSIBLE
+    assert assess_part(own, part) is Plausibility.IMPOSSIBLE

@@ -5,14 +5,11 @@ Both depend on noised values only. journal/false-states.md has the limits' reaso
 
 import enum
 import math
-from collections.abc import Sequence
 
 import numpy as np
 
-from meshwell.learning.fields import Fields
 from meshwell.learning.rule import InformationFilter
-from meshwell.learning.schedule import ScheduleSettings
-from meshwell.learning.state import EXTRA_COLUMN_COUNT, StatePart
+from meshwell.learning.state import StatePart
 
 MAX_MEAN_LOGIT = 3.0  # No fraud model predicts more, except with such a base rate.
 DEVIATION_COUNT = 4.0
@@ -28,19 +25,15 @@ class Plausibility(enum.IntEnum):
     PLAUSIBLE = 3
 
 
-def assess_part(
-    settings: ScheduleSettings, sizes: Sequence[int], rule: InformationFilter, part: StatePart
-) -> Plausibility:
+def assess_part(rule: InformationFilter, part: StatePart) -> Plausibility:
     """Compare the unscaled snapshot that `part` would give with that of `rule`."""
-    state, fields, other = rule.state, Fields(sizes), InformationFilter(settings, sizes)
-    if len(part.columns) < state.parameter_count + EXTRA_COLUMN_COUNT:
-        other.state.merge_parts([state.decode_part(state.encode_part())], 1, has_vote=False)
-    other.state.merge_parts([part], 1, has_vote=False)
-    own_snapshot, snapshot = rule.compute_snapshot(1.0), other.compute_snapshot(1.0)
+    state, fields, own_snapshot = rule.state, rule.fields, rule.compute_snapshot(1.0)
     own_logit = own_snapshot.item(0) + rule.planner.estimate_mean_logit()
-    logit = snapshot.item(0) + other.planner.estimate_mean_logit()
-    # With late labels, the published intercept is derived, and can hide the trained one.
-    trained_shift = other.state.weights.item(other.state.intercept_index) - snapshot.item(0)
+    with state.preview_part(part):
+        snapshot = rule.compute_snapshot(1.0)
+        logit = snapshot.item(0) + rule.planner.estimate_mean_logit()
+        # With late labels, the published intercept is derived, and can hide the trained one.
+        trained_shift = state.weights.item(state.intercept_index) - snapshot.item(0)
     if not logit + max(0.0, trained_shift) <= max(MAX_MEAN_LOGIT, own_logit + MEAN_LOGIT_MARGIN):
         return Plausibility.IMPOSSIBLE
     variances = np.exp(state.log_variances) + fields.expand_values(fields.drift_variances)
