@@ -7,10 +7,10 @@ from unittest.mock import Mock
 import pytest
 
 from meshwell.core import BatchRequest, Instant
-from meshwell.core.peers import OVERLOAD_REQUEST_INTERVAL_TICKS
 from meshwell.core.round_timer import MAX_LAG_S, RoundTimer
 from meshwell.gossip import decode_frame
-from meshwell.learning import CYCLE_ROUND_COUNT, SharedModel
+from meshwell.gossip.link import MAX_STATE_BURST_COUNT, STATE_INTERVAL_FRAMES
+from meshwell.learning import SharedModel
 from meshwell.learning.averaging import Averager
 from tests.core.network import ROUND_INTERVAL_S, Network
 
@@ -62,7 +62,7 @@ class OverloadedHost:
         frames = interface.run_round(learner, instant).frames
         self._unsent_messages[slot] = interface.take_sent_messages()
         self.counts["skipped"] += learner.schedule_round - next_round
-        self.counts["requests"] += any(decode_frame(data).needs_state for _, data in frames)
+        self.counts["states"] += sum(bool(decode_frame(data).state) for _, data in frames)
         return True
 
 
@@ -124,17 +124,27 @@ def test_rows_that_arrive_while_rounds_are_skipped_wait(tmp_path, seed):
     assert sorted(row_id for row_id, _ in network.shared_rows) == list(range(1, row_count + 1))
 
 
-def test_a_learner_that_skips_rounds_requests_few_states(tmp_path, monkeypatch):
+@pytest.mark.parametrize("duration_s", [5, 15, 25])
+def test_a_learner_that_skips_rounds_catches_up_at_once(tmp_path, duration_s):
+    host = OverloadedHost(tmp_path)
+    host.run_until(duration_s, lambda slot: 0.4 * (slot == 0))
+    model = host.network.learners[0]._shared
+    assert model.is_skipping_rounds
+    model._exchange.is_behind = model._exchange.needs_state = True
+    host.run_until(4, lambda slot: 0.4 * (slot == 0))
+    assert not model.is_outdated
+
+
+def test_a_learner_that_skips_rounds_gets_few_states(tmp_path, monkeypatch):
     host = OverloadedHost(tmp_path)
     host.run_until(5, lambda slot: 0.4 * (slot == 0))
-    model = host.network.learners[0]._shared
-    monkeypatch.setattr(SharedModel, "needs_state", property(lambda other: other is model))
+    learner = host.network.learners[0]
+    monkeypatch.setattr(SharedModel, "needs_state", property(lambda item: item is learner._shared))
     monkeypatch.setattr(SharedModel, "answered_slots", ())
     host.counts.clear()
-    start_count = len(host.lags_s[0])
     host.run_until(120, lambda slot: 0.4 * (slot == 0))
-    interval_count = (len(host.lags_s[0]) - start_count) // OVERLOAD_REQUEST_INTERVAL_TICKS
-    assert 0 < host.counts["requests"] <= CYCLE_ROUND_COUNT * (interval_count + 1)
+    max_count = MAX_STATE_BURST_COUNT + 120 / ROUND_INTERVAL_S / STATE_INTERVAL_FRAMES
+    assert 0 < host.counts["states"] <= max_count * len(learner._peers.overlay.neighbor_slots)
 
 
 @pytest.mark.parametrize("max_wait_s", [0.6, 1.0, 1.5])

@@ -26,3 +26,16 @@ def test_state_may_unlearn_only_uncertain_weights(indexes, size, variance, expec
         model.state.log_variances[1:-1] = np.log(variance)
     part = other.state.decode_part(other.state.encode_part())
     assert assess_part(rule, part) is expected
+
+
+@pytest.mark.parametrize("indexes", [None, np.arange(0, 200, 7)])
+def test_assessment_builds_no_filter_and_leaves_the_state_unchanged(monkeypatch, indexes):
+    rule, other = (InformationFilter(SETTINGS, FIELD_SIZES) for _ in range(2))
+    rule.state.weights[1:-1] = np.random.default_rng(0).normal(0, 0.3, sum(FIELD_SIZES) - 1)
+    part, table = (
+        other.state.decode_part(other.state.encode_part(indexes)),
+        rule.state._table.copy(),
+    )
+    monkeypatch.delattr(InformationFilter, "__init__")
+    assess_part(rule, part)
+    assert np.array_equal(rule.state._table, table)
