@@ -1,6 +1,8 @@
 """The system calls that storage uses, behind a protocol so that a simulator can replace them."""
 
+import errno
 import fcntl
+import mmap
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -9,13 +11,15 @@ from typing import Literal, Protocol
 from meshwell.paths import is_present
 from meshwell.storage.errors import StorageError, convert_os_errors
 
-OpenMode = Literal["read", "update", "create"]
+OpenMode = Literal["read", "update", "create", "pages"]  # "pages" only writes whole pages
 
 _OPEN_FLAGS = {
     "read": os.O_RDONLY,
     "update": os.O_RDWR,
     "create": os.O_RDWR | os.O_CREAT | os.O_TRUNC,
+    "pages": os.O_WRONLY,
 }
+_DIRECT_BUFFER_BYTES = 32 * 1024  # A larger write allocates its own.
 
 
 class Closeable(Protocol):
@@ -78,7 +82,7 @@ class _LocalFile:
             data += (part := os.pread(self.descriptor, length - len(data), offset + len(data)))
         return data
 
-    def write(self, offset: int, data: bytes | bytearray) -> None:
+    def write(self, offset: int, data: bytes | bytearray | memoryview) -> None:
         written_bytes = os.pwrite(self.descriptor, data, offset)
         while written_bytes < len(data):
             written_bytes += os.pwrite(
@@ -99,11 +103,37 @@ class _LocalFile:
             os.close(descriptor)
 
 
+def _allocate_aligned(byte_count: int) -> mmap.mmap:
+    return mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
+
+
+class _DirectFile(_LocalFile):
+    """Bypasses the page cache, and so the kernel's writeback throttle. See journal/disk-tail.md."""
+
+    def __init__(self, descriptor: int) -> None:
+        super().__init__(descriptor)
+        self._buffer = _allocate_aligned(_DIRECT_BUFFER_BYTES)
+        with suppress(OSError):  # The file system lacks it.
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+
+    def write(self, offset: int, data: bytes | bytearray | memoryview) -> None:
+        buffer = self._buffer if len(data) <= len(self._buffer) else _allocate_aligned(len(data))
+        buffer[: len(data)] = data
+        try:
+            super().write(offset, memoryview(buffer)[: len(data)])
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+            fcntl.fcntl(self.descriptor, fcntl.F_SETFL, 0)  # Its blocks are larger than a page.
+            super().write(offset, data)
+
+
 class LocalFileSystem:
     """The operating system's file system."""
 
     def open_file(self, path: Path, mode: OpenMode) -> File:
-        return _LocalFile(os.open(path, _OPEN_FLAGS[mode], 0o600))
+        file_type = _DirectFile if mode == "pages" else _LocalFile
+        return file_type(os.open(path, _OPEN_FLAGS[mode], 0o600))
 
     def has_file(self, path: Path) -> bool:
         return is_present(path)

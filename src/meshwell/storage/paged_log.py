@@ -11,12 +11,11 @@ from meshwell.storage.errors import (
     create_storage_error,
 )
 from meshwell.storage.file_system import File, FileSystem
-from meshwell.storage.frames import CONFIRMED_FIELD_OFFSET, PAGE_BYTES
+from meshwell.storage.frames import PAGE_BYTES
 from meshwell.storage.log_file import LogFormat
 from meshwell.storage.pages import (
     PREPARED_PAGE,
     decode_pages,
-    encode_counters,
     encode_first_page,
     encode_paged_frame,
 )
@@ -64,23 +63,23 @@ class PagedLog:
     def open(self) -> list[bytes]:
         """Discard a torn tail, and return the payloads, now durable."""
         with convert_os_errors("open", self.path):
-            file = self._file_system.open_file(self.path, "update")
-            try:
+            with closing(self._file_system.open_file(self.path, "read")) as file:
                 content = file.read(0, file.get_size())
-                found = decode_pages(self.path, content, self._format.magic, self.base_position)
+            found = decode_pages(self.path, content, self._format.magic, self.base_position)
+            file = self._file_system.open_file(self.path, "pages")
+            try:
                 # After a failed sync, Linux keeps the pages in its cache and marks them clean.
                 start, end = found.last_page * PAGE_BYTES, (found.end_page + 1) * PAGE_BYTES
                 _write_durably(file, start, content[start:end])
                 self._file_system.sync_directory(self.path.parent)
-            except (OSError, StorageError):
+            except OSError:
                 file.close()
                 raise
         self._file, self.has_discarded_torn_write = file, found.has_torn_frame
         self._end_page, self._prepared_page_count = found.end_page, found.prepared_page_count
         if found.payloads:
-            counters = encode_counters(self.end_position, self._prepared_page_count)
             with suppress(OSError):
-                file.write(CONFIRMED_FIELD_OFFSET, counters)
+                file.write(0, self._encode_header(self._end_page))
         return found.payloads
 
     def append(self, payload: bytes) -> int:
@@ -104,7 +103,7 @@ class PagedLog:
 
     def reserve_bytes(self, byte_count: int) -> None:
         """Prepare the file up to `byte_count` now. After a failure, appends grow it as usual."""
-        step = self._growth_page_count  # A larger write gets larger folios, which slow each sync.
+        step = self._growth_page_count
         pages = range(self._prepared_page_count, byte_count // PAGE_BYTES, step)
         if (file := self._file) is not None and pages:
             with suppress(OSError):
@@ -131,16 +130,20 @@ class PagedLog:
             page_count = end_page + self._growth_page_count
             _write_durably(file, start_page * PAGE_BYTES, PREPARED_PAGE * (page_count - start_page))
             self._prepared_page_count = page_count
-        counters = encode_counters(self.base_position + end_page, self._prepared_page_count)
+        header = self._encode_header(end_page)
         self._failed_page_count = end_page - self._end_page
         file.write(self._end_page * PAGE_BYTES, frame)
-        file.sync()  # also of the previous counters, which reveal a device that loses frames
+        file.sync()  # also of the previous header, which reveals a device that loses frames
         self._end_page, self._failed_page_count, self._is_position_used = end_page, 0, False
         try:  # noqa: SIM105 - With cold caches, `suppress` costs as much as the write.
-            file.write(CONFIRMED_FIELD_OFFSET, counters)
+            file.write(0, header)
         except OSError:
-            pass  # Older counters are also true.
+            pass  # An older header is also true.
         return len(frame)
+
+    def _encode_header(self, end_page: int) -> bytes:
+        position = self.base_position + end_page
+        return encode_first_page(self._format.magic, position, self._prepared_page_count)
 
     def _erase_frame(self, file: File) -> None:
         _write_durably(

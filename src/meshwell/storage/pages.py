@@ -47,12 +47,8 @@ class PagedContents(NamedTuple):
     is_confirmed: bool  # Otherwise the sync of the last frame may not have returned.
 
 
-def encode_counters(confirmed_position: int, prepared_page_count: int) -> bytes:
-    return encode_counter(confirmed_position) + encode_counter(prepared_page_count)
-
-
 def encode_first_page(magic: bytes, confirmed_position: int, prepared_page_count: int) -> bytes:
-    counters = encode_counters(confirmed_position, prepared_page_count)
+    counters = encode_counter(confirmed_position) + encode_counter(prepared_page_count)
     return (encode_file_header(magic, PAGED_FORMAT_VERSION) + counters).ljust(PAGE_BYTES, b"\0")
 
 
