@@ -1,6 +1,7 @@
 """Model ids, their history and pins."""
 
 import asyncio
+import contextlib
 import json
 import os
 import shutil
@@ -201,6 +202,12 @@ def test_model_that_scores_few_rows_takes_few_bytes(tmp_path):
 
     run_with_models(tmp_path, run_steps, max_bytes=10**9)
     assert (tmp_path / HISTORY_FILE_NAME).stat().st_size < COMPLETE_BURST_COUNT * 82_000 + 400_000
+
+
+def test_history_is_created_before_the_first_score(tmp_path):
+    run_with_models(tmp_path, lambda models, serve_model: asyncio.sleep(0))
+    with contextlib.closing(sqlite3.connect(tmp_path / HISTORY_FILE_NAME)) as database:
+        assert database.execute("SELECT count(*) FROM models").fetchall() == [(0,)]
 
 
 def test_unusable_history_is_reported_and_completed_after_its_removal(tmp_path, monkeypatch):

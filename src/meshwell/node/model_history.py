@@ -31,9 +31,11 @@ PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA cache_size = -256;
+BEGIN;
 CREATE TABLE IF NOT EXISTS models (model_id, model, time_s, indexes, parameters, checksum);
 CREATE INDEX IF NOT EXISTS models_by_id ON models (model_id);
 PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
 """
 _USED_PAGES_QUERY = (
     "SELECT page_count - freelist_count FROM pragma_page_count, pragma_freelist_count"
@@ -109,6 +111,10 @@ class ModelHistory:
     def __init__(self, path: Path, max_bytes: int) -> None:
         self._path, self._max_page_count = path, max_bytes // PAGE_BYTES
         self._database: sqlite3.Connection | None = None
+
+    def open_database(self) -> None:
+        with self._open_transaction():
+            pass
 
     def add_records(self, records: Sequence[ModelRecord]) -> None:
         """Store `records` durably, and delete the oldest ones that exceed the size limit."""

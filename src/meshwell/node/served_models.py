@@ -80,6 +80,8 @@ class ServedModels:
             raise StorageError(
                 f"{self._pin_path} is damaged; remove it, start the learner, and pin again"
             ) from None
+        # Creating the file takes seven syncs, so it precedes the load. The first use retries.
+        self._executor.submit(self._history.open_database)
 
     @property
     def pinned_id(self) -> str | None:

@@ -82,6 +82,14 @@ class Ledger:
     def record_count(self) -> int:
         return int(_LINK.unpack(self._next_link)[0])
 
+    @property
+    def phase(self) -> float:
+        """From 0 to under 1, by the last permanent record's hash.
+
+        With it, learners that start together on one disk replace their renewals at other times.
+        """
+        return self._next_link[-1] / 256
+
     def append(self, record: bytes, is_renewal: bool = False) -> None:
         """Append `record`. It is durable on return.
 
@@ -101,16 +109,19 @@ class Ledger:
         self.renewal_count = self.renewal_count + 1 if is_renewal else 0
         self.last_record, self._has_failed = record, False
 
+    def create_renewals_log(self) -> None:
+        """This takes six syncs, so a start does it ahead of the first renewal."""
+        if not self._has_renewals_log:
+            self._renewals.open()
+            self._has_renewals_log = True
+
     def close(self) -> None:
         with closing(self._renewals):
             self._log.close()
 
     def _append_renewal(self, payload: bytes) -> None:
-        if not self._has_renewals_log:
-            self._renewals.open()
-            self._has_renewals_log = True
-        # With the hash, learners that start together on one disk replace the file at other times.
-        max_count = _MIN_OBSOLETE_COUNT + self._next_link[-1] // 8
+        self.create_renewals_log()
+        max_count = _MIN_OBSOLETE_COUNT + int(32 * self.phase)
         if self._stored_renewal_count > max_count and not self.renewal_count:
             self._renewals.replace([payload])
             self._stored_renewal_count = 0

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from zlib import crc32
 
 from meshwell.storage.errors import (
     CorruptionError,
@@ -18,7 +19,6 @@ from meshwell.storage.frames import (
     FILE_HEADER_BYTES,
     FORMAT_VERSION,
     FRAME_HEADER_BYTES,
-    PAGE_BYTES,
     FrameReader,
     encode_confirmed_offset,
     encode_file_header,
@@ -30,7 +30,7 @@ from meshwell.storage.frames import (
 class LogFormat:
     file_name: str
     magic: bytes
-    # The file grows by this much at a time, so that most syncs write no metadata.
+    # The file grows by about this much at a time, so that most syncs write no metadata.
     growth_bytes: int
 
 
@@ -106,7 +106,7 @@ class LogFile:
             if not self._is_directory_synced:
                 self._sync_directory()
             if frame_end_offset + FRAME_HEADER_BYTES > self._zeroed_offset:
-                self._write_zeros(file, self._compute_grown_size(frame_end_offset))
+                self._write_zeros(file, frame_end_offset + self._compute_growth_bytes(payload))
             elif self._has_failed_frame:
                 self._write_zeros(file, self._zeroed_offset)
             self._has_failed_frame = True
@@ -198,9 +198,10 @@ class LogFile:
         file.write(CONFIRMED_FIELD_OFFSET, encode_confirmed_offset(self._end_offset))
         return [payload for _, payload in frames]
 
-    def _compute_grown_size(self, end_offset: int) -> int:
-        file_size = end_offset + self._format.growth_bytes
-        return file_size + -file_size % PAGE_BYTES
+    def _compute_growth_bytes(self, payload: bytes) -> int:
+        """With the hash, the logs of learners that start together grow at different records."""
+        byte_count = self._format.growth_bytes // 2 + crc32(payload) % self._format.growth_bytes
+        return byte_count - byte_count % FRAME_HEADER_BYTES
 
     def _write_zeros(self, file: File, end_offset: int) -> None:
         file.write(self._end_offset, bytes(end_offset - self._end_offset))

@@ -110,11 +110,12 @@ class SegmentDirectory:
         self.on_read_error: Callable[[StorageError], object] = lambda error: None
 
     def write_segment(
-        self, segment_id: int, block_bytes: int, chunks: Iterable[bytes]
+        self, segment_id: int, block_bytes: int, chunks: Iterable[bytes], is_last_file: bool = True
     ) -> Generator[None, None, None]:
         """Write one chunk per iteration, padded with zeros to whole blocks.
 
-        The segment is durable when the iteration ends, and is removed after a failure.
+        The file is durable when the iteration of the segment's last file ends, which syncs the
+        directory. It is removed after a failure.
         """
         groups = (
             [
@@ -123,7 +124,7 @@ class SegmentDirectory:
             ]
             for chunk in chunks
         )
-        return self._write_blocks(segment_id, block_bytes, groups)
+        return self._write_blocks(segment_id, block_bytes, groups, is_last_file)
 
     def read_blocks(self, shape: SegmentShape, indexes: range) -> list[ReadResult]:
         file = self._open_segment(shape)
@@ -175,7 +176,7 @@ class SegmentDirectory:
 
     def copy_segment(self, shape: SegmentShape, groups: Iterable[Sequence[Block]]) -> None:
         """Write another directory's blocks durably. A damaged block is damaged in the copy too."""
-        list(self._write_blocks(shape.segment_id, shape.block_bytes, groups))
+        list(self._write_blocks(shape.segment_id, shape.block_bytes, groups, True))
 
     def remove_segment(self, segment_id: int) -> None:
         """Ignore a failure: `retain_segments` removes the file at the next start."""
@@ -257,7 +258,11 @@ class SegmentDirectory:
             self.on_damage(path)
 
     def _write_blocks(
-        self, segment_id: int, block_bytes: int, groups: Iterable[Sequence[Block]]
+        self,
+        segment_id: int,
+        block_bytes: int,
+        groups: Iterable[Sequence[Block]],
+        is_last_file: bool,
     ) -> Generator[None, None, None]:
         path, index = self.get_path(segment_id), 0
         try:
@@ -276,7 +281,8 @@ class SegmentDirectory:
                     file.write(offset, b"".join(parts))
                     yield
                 file.sync()
-                self._file_system.sync_directory(self._directory)
+                if is_last_file:
+                    self._file_system.sync_directory(self._directory)
         except StorageError:
             self.remove_segment(segment_id)
             raise

@@ -41,7 +41,9 @@ def write_stripes(
     width, block_bytes = _get_width(parts), parts[0].block_bytes
     stripe_bytes, queue, data = width * block_bytes, deque[bytes | None](), b""
     writers = [
-        directory.write_segment(part.segment_id, block_bytes, iter(queue.popleft, None))
+        directory.write_segment(
+            part.segment_id, block_bytes, iter(queue.popleft, None), part is parts[-1]
+        )
         for part in parts
     ]
 

@@ -1,0 +1,37 @@
+"""What a learner asks of its disk under load, where the learners of a host wait for each other."""
+
+import random
+from collections import Counter
+from contextlib import closing
+
+from meshwell.core import LearnerStore, Write, WriteQueue
+from meshwell.storage.segments import SegmentDirectory, SegmentShape
+from meshwell.storage.stripes import list_part_shapes, scan_stripes, write_stripes
+from meshwell_testbed.simulation.disk import SimulatedDisk
+from tests.storage.test_renewals import DIRECTORY, create_renewals
+
+
+def test_ledgers_that_start_together_change_metadata_at_different_records():
+    member_count, counts = 40, Counter()
+    for member_index in range(member_count):
+        disk, operations = SimulatedDisk(random.Random(0)), []
+        with closing(LearnerStore(disk, DIRECTORY)) as store:
+            store.recover_state()
+            store.reserve_log()
+            disk.on_operation = operations.append
+            for index, record in enumerate(create_renewals(700, epsilon_cap=4.0 + member_index)):
+                store.execute_write(Write(WriteQueue.LEDGER, [record]))
+                counts[index] += index > 0 and operations.count("sync") > 1
+                operations.clear()
+    assert 0 < max(counts.values()) <= member_count / 3
+
+
+def test_segment_is_durable_after_one_sync_per_file_and_one_of_the_directory():
+    parts, data = list_part_shapes(SegmentShape(1, 64, 20), 4), random.Random(0).randbytes(1_280)
+    disk, operations = SimulatedDisk(random.Random(0)), []
+    disk.on_operation = operations.append
+    list(write_stripes(SegmentDirectory(disk, DIRECTORY), parts, [data]))
+    assert operations.count("sync") == len(parts) + 1
+    directory = SegmentDirectory(SimulatedDisk(disk.rng, disk.get_durable_image()), DIRECTORY)
+    assert b"".join(*scan_stripes(directory, parts, 0, 20)) == data
+    assert not directory.damaged_paths
