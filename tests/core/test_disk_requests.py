@@ -4,10 +4,18 @@ import random
 from collections import Counter
 from contextlib import closing
 
+import pytest
+
 from meshwell.core import LearnerStore, Write, WriteQueue
 from meshwell.storage.segments import SegmentDirectory, SegmentShape
 from meshwell.storage.stripes import list_part_shapes, scan_stripes, write_stripes
 from meshwell_testbed.simulation.disk import SimulatedDisk
+from tests.core.test_full_disk import create_batch_rows, send_until_merged
+from tests.core.test_storage_faults import (
+    list_segments,
+    use_small_segments,  # noqa: F401
+    write_checkpoint,
+)
 from tests.storage.test_renewals import DIRECTORY, create_renewals
 
 
@@ -35,3 +43,22 @@ def test_segment_is_durable_after_one_sync_per_file_and_one_of_the_directory():
     directory = SegmentDirectory(SimulatedDisk(disk.rng, disk.get_durable_image()), DIRECTORY)
     assert b"".join(*scan_stripes(directory, parts, 0, 20)) == data
     assert not directory.damaged_paths
+
+
+@pytest.mark.parametrize("is_stopping", [False, True])
+def test_batches_do_not_wait_for_the_removal_of_obsolete_segments(network, is_stopping):
+    send_until_merged(network)
+    paths = list_segments(network)
+    network.stalled_queues.add((0, WriteQueue.SEGMENTS))
+    write_checkpoint(network)
+    assert network.send_rows(network.create_rows([10**9], 20)) == (1, 0, 0, 0)
+    assert list_segments(network) == paths
+    network.stalled_queues.clear()
+    if is_stopping:
+        network.stores[0].close()
+    else:
+        network.execute_writes(0)
+    assert len(list_segments(network)) < len(paths) - 1
+    row_count = network.restart_learner(0).get_status().transaction_count
+    network.send_rows(create_batch_rows(network, 0), is_local_only=True)
+    assert network.learners[0].get_status().transaction_count == row_count
