@@ -84,6 +84,14 @@ def test_scoring_ignores_labels_and_unused_columns(body_format):
     assert batch.indexes.tolist() == ENCODER.encode_rows([ROW]).indexes.tolist()
 
 
+@pytest.mark.parametrize("body_format", ["rows", "columns"])
+def test_key_of_an_unused_column_is_not_decoded(body_format):
+    body = create_body([ROW | {"note": "n"}] * 3, body_format)
+    with patch.object(json_body, "json", wraps=json) as json_module:
+        assert_batch_matches(encode_body(*body), [ROW] * 3)
+    assert json_module.loads.call_count == 0
+
+
 def test_key_absent_from_some_rows_is_missing():
     rows = generate_rows(5_000)
     for row in rows[:-1]:

@@ -5,7 +5,13 @@ import re
 from collections.abc import Generator
 from functools import partial
 
-from meshwell.features.batch import EVENT_TIME_COLUMN, RETRACTION_COLUMN, EarlierIdHash, PackedBatch
+from meshwell.features.batch import (
+    EVENT_TIME_COLUMN,
+    RETRACTION_COLUMN,
+    EarlierIdHash,
+    PackedBatch,
+    RowKind,
+)
 from meshwell.features.errors import InputTooLargeError, InvalidInputError
 from meshwell.features.rules import Role
 from meshwell.features.schema import STEP_BYTES, RowSchema, convert_value, reject_value
@@ -51,6 +57,9 @@ def _check_row(schema: RowSchema, row_index: int, text: bytes) -> None:
 
 
 def _find_column(schema: RowSchema, key: bytes) -> int:
+    """The scan has already compared a `key` without escapes with every column's name."""
+    if schema.kind != RowKind.FRAUD_REPORTS and b"\\" not in key:
+        return -1
     if (name := json.loads(key.decode(errors="replace"))) in schema.column_names:
         return schema.column_names.index(name)
     schema.check_retraction_keys([name])
