@@ -5,6 +5,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from meshwell.local_features import card_index
 from meshwell.local_features.card_index import HISTORY_DTYPE, CardIndex, get_card_rows
 from meshwell.local_features.coverage import count_cards
 from meshwell.local_features.rows import DAY_LIMIT, DAY_S, compute_keyed_hashes
@@ -22,7 +23,8 @@ def generate_history(rng, row_count):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_index_returns_each_card_s_rows_in_the_order_of_arrival(seed):
+def test_index_returns_each_card_s_rows_in_the_order_of_arrival(seed, monkeypatch):
+    monkeypatch.setattr(card_index, "MIN_CACHED_BUCKET_COUNT", seed % 6)
     rng, expected_rows = np.random.default_rng(seed), []
     index = CardIndex(rng.choice([-np.inf, DAY_S]), rng.choice([7, 2**16]))
     for row_count in rng.integers(0, 100, 10):
@@ -30,6 +32,9 @@ def test_index_returns_each_card_s_rows_in_the_order_of_arrival(seed):
         index.add_rows(rows := rows[rows["key"].argsort()] if row_count % 2 else rows)
         is_kept = (rows["time_s"] >= index.start_s) & (rows["key"] >> 48 < index.bucket_limit)
         expected_rows += rows[is_kept].tolist()
+        if row_count % 3 == 0:
+            assert index.take_rows([1]).tolist() == [x for x in expected_rows if x[0] >> 48 == 1]
+            expected_rows = [row for row in expected_rows if row[0] >> 48 != 1]
         cards = set(((queries := generate_history(rng, row_count % 8))["key"] >> 24).tolist())
         selected_rows = [row for row in expected_rows if row[0] >> 24 in cards]
         selected_rows.sort(key=lambda row: row[0] >> 24)
@@ -50,9 +55,9 @@ def test_card_counts_once_on_each_of_its_days(row_count):
 def test_kernels_refuse_a_bucket_that_they_cannot_resize():
     rows, data = np.zeros(1, HISTORY_DTYPE), bytearray(HISTORY_DTYPE.itemsize)
     with memoryview(data), pytest.raises(BufferError):
-        _card_index.append_rows({0: data}, rows, 0, 1, 1)
+        _card_index.append_rows({0: data}, [], rows, 0, 1, 1)
     with pytest.raises(ValueError, match="PyByteArray_Check"):
-        _card_index.append_rows({0: b""}, rows, 0, 1, 1)
+        _card_index.append_rows({0: b""}, [], rows, 0, 1, 1)
     with pytest.raises(ValueError, match="array != result"):
         _card_index.copy_card_rows({0: data}, np.zeros(1, np.uint64), data)
 

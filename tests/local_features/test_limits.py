@@ -86,6 +86,7 @@ def test_frequent_cards_take_bounded_steps_and_get_exact_terms(
     rows, (earlier, later), results = create_frequent_cards(card_count), create_history(), []
     later = select_rows(later, slice(100)) | {"card_id": 1 + np.arange(100) % card_count}
     rows["event_time"] = earlier["event_time"][-1] - rows["transaction_id"] % 10**9 * 9
+    monkeypatch.setattr(card_index, "MIN_CACHED_BUCKET_COUNT", 1)
     monkeypatch.setattr(history, "MAX_STEP_BYTES", 3_000 * card_index.HISTORY_DTYPE.itemsize)
     for max_count in 10**6, MAX_CARD_ROW_COUNT:
         monkeypatch.setattr(card_index, "MAX_CARD_ROW_COUNT", max_count)

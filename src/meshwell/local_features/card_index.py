@@ -16,6 +16,7 @@ HISTORY_DTYPE = np.dtype(
 BUCKET_SHIFT, BUCKET_COUNT = 48, 2**16  # A bucket has the keys with equal leading bits.
 MAX_INDEXED_ROW_COUNT = 50_000_000  # 1.2 GB. Further cards are scored without local features.
 MAX_CARD_ROW_COUNT = 1_024  # Only a card's latest rows stay.
+MIN_CACHED_BUCKET_COUNT = 4_096  # The cache takes 0.5 MB, so a small index has none.
 TRIM_INTERVAL_BYTES = 256 * HISTORY_DTYPE.itemsize  # of a bucket's growth
 
 
@@ -56,6 +57,7 @@ class CardIndex:
 
     def __init__(self, start_s: float = -math.inf, bucket_limit: int = BUCKET_COUNT) -> None:
         self.buckets: dict[int, bytearray] = {}
+        self._cache: list[bytearray | None] = []  # of `buckets`, with fewer memory accesses
         self.row_count, self.start_s, self.bucket_limit = 0, start_s, bucket_limit
 
     def add_cards(self, history: Rows) -> None:
@@ -65,25 +67,36 @@ class CardIndex:
             self.remove_last_bucket()
 
     def add_rows(self, history: Rows) -> None:
+        if len(self.buckets) >= MIN_CACHED_BUCKET_COUNT and not self._cache:
+            self._cache = [None] * BUCKET_COUNT
         row_count, grown_buckets = _card_index.append_rows(
-            self.buckets, history, self.start_s, self.bucket_limit, TRIM_INTERVAL_BYTES
+            self.buckets, self._cache, history, self.start_s, self.bucket_limit, TRIM_INTERVAL_BYTES
         )
         self.row_count += row_count
         for bucket in grown_buckets:
             if len(self.buckets[bucket]) > MAX_CARD_ROW_COUNT * HISTORY_DTYPE.itemsize:
                 rows = join_rows([self.buckets[bucket]])
                 latest_rows = select_latest_rows(select_last_copies(rows), MAX_CARD_ROW_COUNT)
-                self.buckets[bucket] = bytearray(latest_rows.tobytes())
+                self.buckets[bucket][:] = latest_rows.tobytes()
                 self.row_count -= len(rows) - len(latest_rows)
 
     def take_rows(self, buckets: Iterable[int]) -> Rows:
-        rows = join_rows([self.buckets.pop(bucket, b"") for bucket in buckets])
+        rows = join_rows([self._pop_bucket(bucket) for bucket in buckets if bucket in self.buckets])
         self.row_count -= len(rows)
         return rows
 
     def remove_last_bucket(self) -> int:
         """Return the number of its rows. No later row enters it."""
         self.bucket_limit -= 1
-        row_count = len(self.buckets.pop(self.bucket_limit, b"")) // HISTORY_DTYPE.itemsize
-        self.row_count -= row_count
-        return row_count
+        return len(self.take_rows([self.bucket_limit]))
+
+    def remove_rows(self) -> None:
+        """Free one bucket at a time, so that other threads run meanwhile."""
+        self._cache = []
+        while self.buckets:
+            self.buckets.popitem()
+
+    def _pop_bucket(self, bucket: int) -> bytearray:
+        if self._cache:
+            self._cache[bucket] = None
+        return self.buckets.pop(bucket)

@@ -205,10 +205,11 @@ class LocalFeatureModel:
             if local.layout.key_digest == self._layout.key_digest:
                 rows = rows[select_copies(rows, self._resent_days)] if has_copies else rows
                 self._history.add_rows(self._select_card_rows(rows), arrival_s)
-        day = int(min(arrival_s / DAY_S, DAY_LIMIT - 1))
-        self._change_counts[1] += self._labels.add_statements(
-            encoded, is_replacement, merchant_field, day
-        )
+        if replacements or batch.labels.count(LabelCode.TRANSACTION) < batch.row_count:
+            day = int(min(arrival_s / DAY_S, DAY_LIMIT - 1))
+            self._change_counts[1] += self._labels.add_statements(
+                encoded, is_replacement, merchant_field, day
+            )
 
     def score_rows(self, batch: PackedBatch, wall_s: float) -> Generator[None, None, Float64Array]:
         """Return each row's term, or NaN if it lacks what the trees need. Later scores see it."""
@@ -379,8 +380,7 @@ class LocalFeatureModel:
             old_indexes = self._history.indexes[:-1]
             yield apply_load
             for old_index in old_indexes:  # On the event loop, this would take time for each row.
-                while old_index.buckets:
-                    old_index.buckets.popitem()
+                old_index.remove_rows()
 
         return generate_steps()
 

@@ -15,25 +15,39 @@ static Row *extend_bytearray(PyObject *array, Py_ssize_t row_count) {
     return PyByteArray_Resize(array, size + row_count * sizeof(Row)) < 0 ? NULL : (Row *)(PyByteArray_AsString(array) + size);
 }
 
+/* Returns the bytearray that `cache` has for `bucket`, or NULL. */
+static PyObject *get_cached_bucket(PyObject *cache, Py_ssize_t bucket) {
+    PyObject *array = bucket < PyList_GET_SIZE(cache) ? PyList_GET_ITEM(cache, bucket) : Py_None;
+    return PyByteArray_Check(array) ? array : NULL;
+}
+
 static PyObject *append_rows(PyObject *self, PyObject *args) {
     BUFFER(history);
-    PyObject *buckets;
+    PyObject *buckets, *cache, *array;
     double start_s;
     Py_ssize_t bucket_limit, interval_bytes, row_count = 0;
-    if (!PyArg_ParseTuple(args, "O!y*dnn", &PyDict_Type, &buckets, &history, &start_s, &bucket_limit, &interval_bytes)) return NULL;
+    if (!PyArg_ParseTuple(args, "O!O!y*dnn", &PyDict_Type, &buckets, &PyList_Type, &cache, &history, &start_s, &bucket_limit, &interval_bytes))
+        return NULL;
     REQUIRE(interval_bytes > 0);
     OWNED(grown_buckets) = PySet_New(NULL);
     if (!grown_buckets) return NULL;
-    for (const Row *row = history.buf, *end = row + COUNT(history, Row), *next; row < end; row = next) {
+    const Row *rows = history.buf, *end = rows + COUNT(history, Row);
+    for (const Row *row = rows; row < end; row++) /* The cache misses of this short loop overlap. */
+        if ((array = get_cached_bucket(cache, row->key >> BUCKET_SHIFT)))
+            __builtin_prefetch(PyByteArray_AS_STRING(array) + PyByteArray_GET_SIZE(array));
+    for (const Row *row = rows, *next; row < end; row = next) {
         Py_ssize_t bucket = row->key >> BUCKET_SHIFT;
         next = row + 1;
         if (bucket >= bucket_limit || !(row->time_s >= start_s)) continue;
         while (next < end && next->key >> BUCKET_SHIFT == (uint64_t)bucket && next->time_s >= start_s) next++;
         OWNED(key) = PyLong_FromSsize_t(bucket);
-        OWNED(empty) = PyByteArray_FromStringAndSize(NULL, 0);
-        PyObject *array = key && empty ? PyDict_SetDefault(buckets, key, empty) : NULL;
-        if (!array) return NULL;
-        REQUIRE(PyByteArray_Check(array));
+        if (!key) return NULL;
+        if (!(array = get_cached_bucket(cache, bucket))) {
+            OWNED(empty) = PyByteArray_FromStringAndSize(NULL, 0);
+            if (!empty || !(array = PyDict_SetDefault(buckets, key, empty))) return NULL;
+            REQUIRE(PyByteArray_Check(array));
+            if (bucket < PyList_GET_SIZE(cache)) PyList_SetItem(cache, bucket, Py_NewRef(array));
+        }
         Py_ssize_t interval_count = PyByteArray_Size(array) / interval_bytes;
         Row *copies = extend_bytearray(array, next - row);
         if (!copies) return NULL;

@@ -4,6 +4,7 @@ from meshwell.storage.transaction_segments import Rows
 
 def append_rows(
     buckets: dict[int, bytearray],
+    cache: list[bytearray | None],
     history: Rows,
     start_s: float,
     bucket_limit: int,
@@ -13,6 +14,7 @@ def append_rows(
     """Append each row from `start_s` on to its bucket, if that is below `bucket_limit`.
 
     Return their number, and the buckets whose size has reached a multiple of `interval_bytes`.
+    An item of `cache` is None or the object in `buckets`. This call fills the items that it uses.
     """
 
 def copy_card_rows(buckets: dict[int, bytearray], cards: Rows, result: bytearray, /) -> None:

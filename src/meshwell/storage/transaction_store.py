@@ -33,6 +33,7 @@ from meshwell.storage.transaction_segments import (
 )
 
 FLUSH_ROW_COUNT = 48_000
+WRITTEN_ROW_COUNT = 4_096  # at a time. Larger temporary copies cause page faults.
 MAX_CHECKPOINT_ROW_COUNT = 2_048  # More are flushed, so that only one checkpoint copies them.
 MAX_MEMORY_ROW_COUNT = 20 * FLUSH_ROW_COUNT  # reached if segment writes hang or fail
 FAN_IN, FINAL_TIER = 48, 2
@@ -269,7 +270,8 @@ class TransactionStore:
         rows = sort_rows(np.frombuffer(data, self.dtype))
         segment = self._create_segment(segment_id, int(rows["day"].max()), 0, len(rows))
         segment.first_day = int(rows["day"].min())
-        list(write_rows(self._directory, segment, [rows]))
+        parts = np.split(rows, range(WRITTEN_ROW_COUNT, len(rows), WRITTEN_ROW_COUNT))
+        list(write_rows(self._directory, segment, parts))
 
         def add_segment() -> None:
             for search in self._searches:
