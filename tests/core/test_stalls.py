@@ -88,8 +88,8 @@ def test_stall_that_outlasts_the_warm_up_of_a_standby_is_a_pause(tmp_path, gap_s
 
 
 @pytest.mark.parametrize("delay_s", [3, 5, 10, 16, 60])
-@pytest.mark.parametrize("gap_s", [4.4, 8, 14, 30])
-def test_stalled_learner_repeats_no_row_of_a_standby(tmp_path, delay_s, gap_s):
+@pytest.mark.parametrize("gaps_s", [[4.4], [8], [14], [30], [14, 14], [5] * 5], ids=str)
+def test_stalled_learner_repeats_no_row_of_a_standby(tmp_path, delay_s, gaps_s):
     """The neighbors restart before the stall ends, so none of them reports the standby."""
     network = Network(tmp_path, 3)
     network.restart_learner(0, delay_s=delay_s)
@@ -102,8 +102,12 @@ def test_stalled_learner_repeats_no_row_of_a_standby(tmp_path, delay_s, gap_s):
     network._interfaces[0].drop_connections(True)
     network.start_learner(0, directory=copy, delay_s=delay_s)
     shared_count = len(network.shared_rows)
-    network.run_rounds(round(gap_s / ROUND_INTERVAL_S))
-    if gap_s >= min(delay_s, 17) + 3:
+    for index, gap_s in enumerate(gaps_s):
+        if index:  # One round between two gaps, whose frames reach nobody.
+            learner.heartbeat_s = start_s - 60, network.time_s
+            learner.run_round(network.now)
+        network.run_rounds(round(gap_s / ROUND_INTERVAL_S))
+    if sum(gaps_s) >= min(delay_s, 17) + 3:
         assert len(network.shared_rows) > shared_count
     network.kill_learner(0)
     for slot in (1, 2):
