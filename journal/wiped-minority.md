@@ -17,6 +17,8 @@ a gain share of -0.01, where they had served 0.61.
 
 **Cost.** After a known loss, a learner answers 503 for as long as half of the roster is unreachable and no neighbor has a trained state that it
 can adopt. That includes a restored learner whose neighbors are all behind it. If the others have left for good, remove them from the roster.
+The status shows `no_quorum` meanwhile, and rows wait: three wiped members of seven shared as many after the heal as before the fix.
 A majority that lost its disks still continues without the minority.
 
-**Test.** `tests/core/test_wiped_minority.py`.
+**Test.** `tests/core/test_wiped_minority.py`. `test_restart_adds_no_information_to_an_upgraded_state` relied on a restored minority that serves its
+old state. Its restored pair now first meets a third member.
