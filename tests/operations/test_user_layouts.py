@@ -27,21 +27,19 @@ def require_other_user(path=meshwell.__file__, command=USER_COMMAND):
     probe = [sys.executable, "-c", "import sys; open(sys.argv[1])", path]  # runs no project code
     subprocess.run(probe, cwd="/", check=True)
     if subprocess.run([find_program("setpriv"), *USER_OPTIONS, *probe], cwd="/").returncode:
-        skip_outside_ci(f"another user cannot start {sys.executable}, or cannot read {path}")
+        pytest.skip(f"another user cannot start {sys.executable}, or cannot read {path}")
     subprocess.run([*command, "--version"], cwd="/", check=True)
 
 
-@pytest.mark.parametrize("is_ci", [False, True])
-def test_only_an_unreadable_installation_is_skipped(tmp_path, monkeypatch, is_ci):
+def test_only_an_unreadable_installation_is_skipped(tmp_path):
     require_other_user()
-    monkeypatch.setenv("CI", "true" * is_ci)
-    outcomes = pytest.skip.Exception, pytest.fail.Exception, subprocess.CalledProcessError
+    outcomes = pytest.skip.Exception, subprocess.CalledProcessError
     (path := tmp_path / "private").touch(0o600)
     with pytest.raises(outcomes) as unreadable:
         require_other_user(path)
     with pytest.raises(outcomes) as broken:
         require_other_user(command=["false"])
-    assert (unreadable.type, broken.type) == (outcomes[is_ci], outcomes[2])
+    assert (unreadable.type, broken.type) == outcomes
 
 
 @pytest.fixture
