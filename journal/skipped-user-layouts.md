@@ -5,7 +5,7 @@
 **Symptom.** Any failure of `meshwell --version` under another user skipped `tests/operations/test_user_layouts.py`, also in CI.
 
 **Fix.** A probe without project code shows whether that user can start the interpreter and read the package. Only its failure, or
-a run without root, skips the tests, and in CI both fail them. Any other failure of the command fails them everywhere.
+a run without root, skips the tests. In CI only the first does, since a checkout may be in a private directory. Any other failure of the command fails them everywhere.
 
 **A wrong guess.** Testing whether the user can read `sys.executable` skipped tests that work: `setpriv` still has its capabilities when it executes the program.
 
