@@ -8,7 +8,7 @@ from meshwell.core.pacing import MIN_BATCH_RATE, REFERENCE_RATE, REFIT_INTERVAL_
 from meshwell.learning import CYCLE_ROUND_COUNT
 from tests.core.network import Network
 
-LONG_LAG_S = 0.5
+LONG_DELAY_S = 0.5
 
 
 def start_network(directory):
@@ -30,23 +30,23 @@ def count_acknowledgements(network, round_count, row_count=1):
     return sum(result.outcome is Outcome.ACCEPTED for result in results)
 
 
-def count_writes(pacer, round_count, is_overloaded, lag_s):
+def count_writes(pacer, round_count, is_overloaded, delay_s):
     write_count = 0
     for _ in range(round_count):
-        pacer.start_round(is_overloaded, lag_s)
+        pacer.start_round(is_overloaded, delay_s)
         if pacer.may_write_batches:
             pacer.record_batch_write()
             write_count += 1
     return write_count
 
 
-@pytest.mark.parametrize(("lag_s", "rate"), [(0.0, 1), (LONG_LAG_S, MIN_BATCH_RATE)])
-def test_batches_slow_down_with_the_overload_and_recover(tmp_path, lag_s, rate):
+@pytest.mark.parametrize(("delay_s", "rate"), [(0.0, 1), (LONG_DELAY_S, MIN_BATCH_RATE)])
+def test_batches_slow_down_with_the_overload_and_recover(tmp_path, delay_s, rate):
     network = start_network(tmp_path)
-    network.learners[0].set_overloaded(True, lag_s)
+    network.learners[0].set_overloaded(True, delay_s)
     network.run_rounds(20)
     # The credit of the idle rounds advances the writes by less than one of the longest intervals.
-    assert count_acknowledgements(network, 120) == 120 * rate + (lag_s > 0)
+    assert count_acknowledgements(network, 120) == 120 * rate + (delay_s > 0)
     network.learners[0].set_overloaded(False)
     network.run_rounds(35)
     assert count_acknowledgements(network, 20) == 20
@@ -55,20 +55,22 @@ def test_batches_slow_down_with_the_overload_and_recover(tmp_path, lag_s, rate):
 @pytest.mark.parametrize("is_overloaded", [False, True])
 def test_free_cores_end_the_delays_of_a_burst_within_seconds(is_overloaded):
     pacer = WritePacer()
-    count_writes(pacer, 100, True, LONG_LAG_S)
+    count_writes(pacer, 100, True, LONG_DELAY_S)
     count_writes(pacer, 15, is_overloaded, 0.0)
     assert count_writes(pacer, 10, is_overloaded, 0.0) >= 5
 
 
 def test_pacing_ends_on_a_host_whose_timers_are_always_late():
     pacer = WritePacer()
-    count_writes(pacer, 100, True, LONG_LAG_S)
+    count_writes(pacer, 100, True, LONG_DELAY_S)
     count_writes(pacer, 250, False, 0.04)
     assert not pacer.start_round(False, 0.04)
 
 
-def test_a_longer_lag_removes_more_writes():
-    counts = [count_writes(WritePacer(), 30, True, lag_s) for lag_s in (0.01, 0.06, LONG_LAG_S)]
+def test_a_longer_delay_removes_more_writes():
+    counts = [
+        count_writes(WritePacer(), 30, True, delay_s) for delay_s in (0.01, 0.06, LONG_DELAY_S)
+    ]
     assert counts[0] > counts[1] > counts[2]
 
 
@@ -82,7 +84,7 @@ def test_rate_of_writes_follows_only_the_own_declaration(
     members = [replace(item, declared_rate=rates[item.slot]) for item in network.alliance.members]
     alliance = replace(network.alliance, members=tuple(members))
     network.learners[0].apply_settings(network.create_settings(0), alliance)
-    network.learners[0].set_overloaded(True, LONG_LAG_S)
+    network.learners[0].set_overloaded(True, LONG_DELAY_S)
     network.run_rounds(20)
     assert expected_count <= count_acknowledgements(network, 120) <= expected_count + 1
 
@@ -91,7 +93,7 @@ def test_snapshots_do_not_wait_for_paced_batches(tmp_path):
     def list_snapshots(name, is_overloaded):
         network, snapshots = start_network(tmp_path / name), []
         learner = network.learners[0]
-        learner.set_overloaded(is_overloaded, is_overloaded * LONG_LAG_S)
+        learner.set_overloaded(is_overloaded, is_overloaded * LONG_DELAY_S)
         for sequence in range(40):
             request = BatchRequest("p", sequence, None, network.create_rows([sequence]), True)
             learner.submit_batch(request, id)
@@ -106,7 +108,7 @@ def test_snapshots_do_not_wait_for_paced_batches(tmp_path):
 def test_stop_answers_the_paced_batches(tmp_path):
     network, results = start_network(tmp_path), []
     learner = network.learners[0]
-    learner.set_overloaded(True, LONG_LAG_S)
+    learner.set_overloaded(True, LONG_DELAY_S)
     network.run_rounds(20)
     for sequence in range(2):
         request = BatchRequest("p", sequence, None, network.create_rows([sequence]))
@@ -134,7 +136,7 @@ def test_learners_that_become_overloaded_together_write_and_refit_in_different_r
     for index, pacer in enumerate(pacers):
         pacer.phase = index / len(pacers)
     for _ in range(2 * REFIT_INTERVAL_ROUNDS):  # No refit starts, so none may save up its turn.
-        write_counts.append(sum(count_writes(pacer, 1, True, LONG_LAG_S) for pacer in pacers))
+        write_counts.append(sum(count_writes(pacer, 1, True, LONG_DELAY_S) for pacer in pacers))
         refit_counts.append(sum(pacer.may_refit for pacer in pacers))
     assert set(write_counts[20:]) == {2}
     assert max(refit_counts) < 1 + len(pacers) * CYCLE_ROUND_COUNT / REFIT_INTERVAL_ROUNDS
