@@ -4,13 +4,14 @@ import random
 from collections import Counter
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from meshwell.core import BatchRequest, Instant
 from meshwell.core.round_timer import MAX_LAG_S, RoundTimer
-from meshwell.gossip import decode_frame
+from meshwell.gossip import RoundClock, decode_frame
 from meshwell.gossip.link import MAX_STATE_BURST_COUNT, STATE_INTERVAL_FRAMES
-from meshwell.learning import SharedModel
+from meshwell.learning import CYCLE_ROUND_COUNT, SharedModel
 from meshwell.learning.averaging import Averager
 from tests.core.network import ROUND_INTERVAL_S, Network
 
@@ -187,3 +188,30 @@ def test_no_window_closes_while_its_sums_would_be_refused(tmp_path, monkeypatch)
 
     monkeypatch.setattr(SharedModel, "_release_sums", check_release)
     host.run_until(30, lambda _: host.rng.uniform(0, 0.6))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_merges_among_learners_that_skip_rounds_undo_no_served_update(tmp_path, monkeypatch, seed):
+    """Seven of 16 apply one update. The other states are no newer, so they must not replace it."""
+    network, rng = Network(tmp_path, 16), np.random.default_rng(seed)
+    learners, apply_sums, step = network.learners, SharedModel._apply_sums, rng.normal(0, 0.01, 24)
+    applying_clocks = []
+
+    def apply_step(model, windows, sums):
+        apply_sums(model, windows, sums)
+        model.rule.state.weights[1:25] += step
+
+    monkeypatch.setattr(SharedModel, "_apply_sums", apply_step)
+    is_skipping = property(lambda clock: clock not in applying_clocks)
+    monkeypatch.setattr(RoundClock, "is_skipping_rounds", is_skipping)
+    network.run_rounds(5 * CYCLE_ROUND_COUNT)
+    applying_clocks += [learners[slot]._clock for slot in rng.permutation(16)[:7]]
+    network.run_rounds(CYCLE_ROUND_COUNT)
+    applying_clocks.clear()
+    shares = []  # of the step, by cycle and member
+    for _ in range(10):
+        network.run_rounds(CYCLE_ROUND_COUNT)
+        weights = [learner.get_snapshot().parameters[1:25] for learner in learners.values()]
+        shares.append(np.array(weights) @ step / (step @ step))
+    assert np.max(shares) > 0.1
+    assert np.diff(shares, axis=0).min() >= 0
