@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from meshwell.local_features import card_index
-from meshwell.local_features.card_index import HISTORY_DTYPE, CardIndex, get_card_rows
+from meshwell.local_features.card_index import HISTORY_DTYPE, CardIndex, get_card_rows, sort_history
 from meshwell.local_features.coverage import count_cards
 from meshwell.local_features.rows import DAY_LIMIT, DAY_S, compute_keyed_hashes
 from meshwell.native import _card_index
@@ -50,6 +50,14 @@ def test_card_counts_once_on_each_of_its_days(row_count):
         for key, time_s, *_ in rows.tolist()
     }
     assert count_cards(rows) == Counter(day for _, day in pairs)
+
+
+@pytest.mark.parametrize("delay_s", [0, 100, 1_000, 10**6])
+def test_history_is_sorted_by_card_and_time_however_late_its_rows_arrive(delay_s):
+    rows = generate_history(rng := np.random.default_rng(delay_s), 3_000)
+    rows["time_s"] = (np.arange(3_000) + delay_s * rng.random(3_000)) // 20  # with ties
+    expected_rows = sorted(rows.tolist(), key=lambda row: (row[0] >> 24, row[1], row[0]))
+    assert sort_history(rows).tolist() == expected_rows
 
 
 def test_kernels_refuse_a_bucket_that_they_cannot_resize():

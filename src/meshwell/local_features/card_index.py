@@ -5,8 +5,8 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from meshwell.local_features.rows import SOURCE_MASK, select_latest_rows
-from meshwell.native import _card_index
+from meshwell.local_features.rows import CARD_MASK, SOURCE_MASK, select_latest_rows
+from meshwell.native import _card_index, _local_features
 from meshwell.storage.transaction_segments import Rows
 
 # `tag` has more bits of the id, which tell apart two rows with one key.
@@ -36,7 +36,15 @@ def select_last_copies(history: Rows) -> Rows:
     identities = history["key"] ^ history["tag"].astype(np.uint64) << 48
     if ((sorted_identities := np.sort(identities))[1:] != sorted_identities[:-1]).all():
         return history  # A stable sort takes ten times as long.
-    return history.take(len(history) - 1 - np.unique(identities[::-1], return_index=True)[1])
+    last_indexes = len(history) - 1 - np.unique(identities[::-1], return_index=True)[1]
+    return history.take(np.sort(last_indexes))
+
+
+def sort_history(history: Rows) -> Rows:
+    """Return the rows by card and time. It is fastest if they are almost in that order."""
+    rows = history.take((history["key"] >> 24).argsort(kind="stable"))
+    _local_features.sort_cards(rows, CARD_MASK)
+    return rows
 
 
 def list_buckets(rows: Rows) -> set[int]:
@@ -62,7 +70,7 @@ class CardIndex:
 
     def add_cards(self, history: Rows) -> None:
         """Add all rows of further cards, in the order of their keys."""
-        self.add_rows(history)
+        self.add_rows(sort_history(history))
         while self.row_count > MAX_INDEXED_ROW_COUNT:
             self.remove_last_bucket()
 

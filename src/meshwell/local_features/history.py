@@ -24,6 +24,7 @@ from meshwell.local_features.card_index import (
     join_rows,
     list_buckets,
     select_last_copies,
+    sort_history,
 )
 from meshwell.local_features.coverage import HISTORY_DAY_COUNT, count_cards, find_covered_days
 from meshwell.local_features.rows import CARD_MASK, DAY_S, compute_event_days
@@ -56,8 +57,7 @@ def compute_history(
     `max_later_count` rows from its time on.
     """
     features = np.full((len(queries), len(HISTORY_FEATURES)), np.nan, np.float32)
-    rows = history.take(history["key"].argsort())
-    days = covered_days.astype(np.int64)
+    rows, days = sort_history(history), covered_days.astype(np.int64)
     _local_features.compute_history(queries, rows, days, CARD_MASK, max_later_count, features)
     return features
 
@@ -173,7 +173,8 @@ class CardHistory:
             if bucket != previous_bucket:
                 if byte_count > MAX_STEP_BYTES:
                     return row_count
-                byte_count += sum(len(index.buckets.get(bucket, b"")) for index in indexes)
+                for index in indexes:
+                    byte_count += len(index.buckets.get(bucket, b""))
             previous_bucket = bucket
         return len(queries)
 

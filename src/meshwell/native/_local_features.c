@@ -3,7 +3,7 @@
 #include "native.h"
 
 enum { HOUR_S = 3600, DAY_S = 86400, WEEK_S = 7 * DAY_S, HISTORY_S = 30 * DAY_S, MAX_HISTORY_ROW_COUNT = 256 };
-enum { FEATURE_COUNT = 14 };
+enum { FEATURE_COUNT = 14, MAX_MOVES_PER_ROW = 8 };
 
 typedef struct __attribute__((packed)) { /* HISTORY_DTYPE */
     uint64_t key;
@@ -64,17 +64,36 @@ VECTORIZED static void compute_row(const Row *row, const Row *first, const Row *
     memcpy(features, result, sizeof result);
 }
 
+/* A live feed arrives almost in order, so insertion comes first, for a bounded number of moves. */
+static void sort_card(Row *rows, Py_ssize_t count) {
+    for (Py_ssize_t i = 1, move_count = 0; i < count; i++) {
+        Row row = rows[i], *slot = rows + i;
+        for (; slot > rows && compare_times(slot - 1, &row) > 0; slot--) *slot = slot[-1], move_count++;
+        *slot = row;
+        if (move_count > MAX_MOVES_PER_ROW * count) return qsort(rows, count, sizeof(Row), compare_times);
+    }
+}
+
+static PyObject *sort_cards(PyObject *self, PyObject *args) {
+    BUFFER(history);
+    uint64_t card_mask;
+    if (!PyArg_ParseTuple(args, "w*K", &history, &card_mask)) return NULL;
+    Row *rows = history.buf;
+    PyThreadState *thread_state = COUNT(history, Row) > 32768 ? PyEval_SaveThread() : NULL;
+    for (Py_ssize_t start = 0, end = 1; end <= COUNT(history, Row); end++)
+        if (end == COUNT(history, Row) || (rows[start].key ^ rows[end].key) & card_mask) sort_card(rows + start, end - start), start = end;
+    if (thread_state) PyEval_RestoreThread(thread_state);
+    Py_RETURN_NONE;
+}
+
 static PyObject *compute_history(PyObject *self, PyObject *args) {
     BUFFER(queries); BUFFER(history); BUFFER(covered_days); BUFFER(features);
     uint64_t card_mask;
     Py_ssize_t max_later_count;
-    if (!PyArg_ParseTuple(args, "y*w*y*Knw*", &queries, &history, &covered_days, &card_mask, &max_later_count, &features)) return NULL;
+    if (!PyArg_ParseTuple(args, "y*y*y*Knw*", &queries, &history, &covered_days, &card_mask, &max_later_count, &features)) return NULL;
     REQUIRE(COUNT(features, float) == FEATURE_COUNT * COUNT(queries, Row) && max_later_count >= 0);
-    Row *rows = history.buf;
+    const Row *rows = history.buf;
     PyThreadState *thread_state = COUNT(queries, Row) > 1024 ? PyEval_SaveThread() : NULL;
-    for (Py_ssize_t start = 0, end = 1; end <= COUNT(history, Row); end++)
-        if (end == COUNT(history, Row) || (rows[start].key ^ rows[end].key) & card_mask)
-            qsort(rows + start, end - start, sizeof(Row), compare_times), start = end;
     for (Py_ssize_t i = 0; i < COUNT(queries, Row); i++) {
         const Row *query = (const Row *)queries.buf + i, *end = rows, *first;
         uint64_t card = query->key & card_mask;
@@ -90,4 +109,4 @@ static PyObject *compute_history(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-DEFINE_MODULE(_local_features, METHOD(compute_history))
+DEFINE_MODULE(_local_features, METHOD(sort_cards), METHOD(compute_history))

@@ -4,6 +4,9 @@ from numpy.typing import NDArray
 
 _Array = NDArray[Any]
 
+def sort_cards(history: _Array, card_mask: int, /) -> None:
+    """Sort each card's rows by time, in place. `history` is sorted by card."""
+
 def compute_history(
     queries: _Array,
     history: _Array,
@@ -13,8 +16,7 @@ def compute_history(
     features: _Array,
     /,
 ) -> None:
-    """Write the float32 `HISTORY_FEATURES` of each query. `history` is sorted by card.
+    """Write the float32 `HISTORY_FEATURES` of each query. `history` is from `sort_cards`.
 
-    It sorts each card's rows by time, in place. A query is skipped if its card has over
-    `max_later_count` rows from its time on.
+    A query is skipped if its card has over `max_later_count` rows from its time on.
     """
