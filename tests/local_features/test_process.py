@@ -121,7 +121,7 @@ def test_quality_includes_the_terms(tmp_path, table):
         [-1],
         [1],
     ] > DAY_S / 24
-    settings = ClusterSettings((100.0,), has_late_reports=True, has_local_features=True)
+    settings = ClusterSettings((25.0,), has_late_reports=True, has_local_features=True)
     with Cluster(tmp_path, settings) as cluster, cluster.members[0].create_client() as client:
         cluster.start()
         cluster.wait_until_ready()

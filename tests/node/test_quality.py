@@ -155,12 +155,12 @@ def test_feed_with_cards_counts_the_rows_and_frauds_of_the_same_batches(tmp_path
         run_cluster(tmp_path, 1, **options) as cluster,
         cluster.members[0].create_client() as client,
     ):
-        old_columns, fraud_ids = create_columns(99, time.time() - 10 * DAY_S, 1), []
+        old_columns, fraud_ids = create_columns(999, time.time() - 10 * DAY_S, 1), []
         client.put_batch("history", 0, old_columns | {"card_id": [1 if has_cards else None]})
-        for sequence in range(60):
-            columns = create_columns(sequence, time.time() - DAY_S, 100)
-            columns["card_id"] = list(range(1, 101)) if has_cards else [None] * 100
-            columns["is_fraud"] = [int(index < sequence // 2) for index in range(100)]
+        for sequence in range(180):
+            columns = create_columns(sequence, time.time() - DAY_S, 200)
+            columns["card_id"] = list(range(1, 201)) if has_cards else [None] * 200
+            columns["is_fraud"] = [int(index < sequence // 2) for index in range(200)]
             fraud_ids += columns["transaction_id"][sequence // 2 * (kind == "labelled") : sequence]
             if kind == RowKind.TRANSACTIONS:
                 del columns["is_fraud"]
@@ -174,12 +174,12 @@ def test_feed_with_cards_counts_the_rows_and_frauds_of_the_same_batches(tmp_path
             cluster.start()
             cluster.wait_until_ready()
         report = client.get_quality(maturity_s=0, period="day")
-    interval = 15 if has_cards else 1
+    interval = 60 if has_cards else 1
     assert report["batch_interval"] == interval
-    sequences = [x for x in range(60) if is_batch_sampled("feed", x, interval)]
-    assert len(sequences) == 60 / interval
+    sequences = [x for x in range(180) if is_batch_sampled("feed", x, interval)]
+    assert len(sequences) == 180 / interval
     counts = [sum(x[key] for x in report["periods"]) for key in ("row_count", "fraud_count")]
-    assert counts == [100 * len(sequences), sum(sequences)]
+    assert counts == [200 * len(sequences), sum(sequences)]
 
 
 @pytest.mark.parametrize("interval", [2, 15, 100])
@@ -202,6 +202,7 @@ def test_rows_that_the_trees_have_no_time_for_are_counted():
     learner = SimpleNamespace(
         wall_s=1.8e9,
         can_score=True,
+        has_failed_refit=False,
         compute_logits=lambda indexes, use_snapshot: np.zeros(len(indexes)),
         local_features=SimpleNamespace(has_trees=True, score_arrivals=score_arrivals),
         quality=QualityCounts(QualityState()),

@@ -23,7 +23,7 @@ MAX_ROW_AGE_S = SHORT_RETENTION_S - DAY_S  # An older row may be a copy whose id
 PERIOD_COUNTS = {60: 60, 3_600: 48, DAY_S: 200}  # by length in seconds; in the past, and ahead
 MAX_STATEMENT_COUNT = 60_000  # Beyond it, the day with the most keeps a sample of half.
 # The evaluated rows of a feed whose labels are final, and of one with card history.
-MAX_UNSTORED_ROWS_PER_S, MAX_CARD_ROWS_PER_S = 15, 100
+MAX_UNSTORED_ROWS_PER_S, MAX_CARD_ROWS_PER_S = 15, 25
 LABEL_DELAYS_UNTIL_MATURE = 3
 ROWS, FRAUDS = 0, 1
 LABEL_TIME_S = -1.0  # so that every report and retraction outranks a label

@@ -42,7 +42,7 @@ def select_last_copies(history: Rows) -> Rows:
 
 def sort_history(history: Rows) -> Rows:
     """Return the rows by card and time. It is fastest if they are almost in that order."""
-    rows = history.take((history["key"] >> 24).argsort(kind="stable"))
+    rows: Rows = history.take((history["key"] >> 24).argsort(kind="stable"))
     _local_features.sort_cards(rows, CARD_MASK)
     return rows
 
