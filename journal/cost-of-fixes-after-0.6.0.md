@@ -14,3 +14,14 @@
 | Local calibration, p99 | 1.32, 1.31, 1.33 | 1.31, 1.37, 1.34 |
 
 Only the calibration's p1 is outside the earlier range in every run. The package grew from 49,700 to 53,000 lines. Each bug's file has its own cost.
+
+**The calibration's p99 is no regression.** Both versions ran `meshwell bench --members 64 --epsilon 12 --seed 141` at the same time, once, so each member had the same rows in both.
+
+| Local calibration | 0.6.0 | `85ff0c8a` |
+| --- | --- | --- |
+| Geometric mean; deviation of its logarithm | 1.154; 0.087 | 1.153; 0.091 |
+| The three highest members | 1.29, 1.37, 1.42 | 1.34, 1.37, 1.50 |
+| The three lowest | 0.84, 0.97, 1.00 | 0.86, 0.86, 0.96 |
+
+A member's two logarithms differ by -0.001 ± 0.004, and correlate by 0.93. The run does not resolve a slightly wider spread. Both versions miss the target. On seed 141 the true fraud rate falls by a third, and its mean over the run
+is 1.16 times the last one; on seed 577 that is 1.22. The snapshot's calibration is 0.97 to 0.98. So the local level probably follows the whole history, and lags a slow fall of the rate.
