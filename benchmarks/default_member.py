@@ -49,13 +49,11 @@ def start_members(all_changes):
         yield cluster.members
 
 
-def generate_batches(member_index, duration_s, has_stolen_cards):
-    """Yield the columns of each round at its time."""
-    workload, rng = StandardWorkload(seed=0), np.random.default_rng(member_index)
+def generate_batches(seed, duration_s, has_stolen_cards):
+    """Yield the columns of each round."""
+    workload, rng = StandardWorkload(seed=0), np.random.default_rng(seed)
     pool = workload.generate_batch(0, 0.0, POOL_ROW_COUNT, rng)
-    start_s = time.monotonic()
     for index in range(round(duration_s / ROUND_S)):
-        time.sleep(max(0, start_s + index * ROUND_S - time.monotonic()))
         rows = rng.integers(POOL_ROW_COUNT, size=ROW_COUNT)
         columns = {name: values[rows] for name, values in pool.items()}
         columns["is_fraud"] = 1 * (rng.random(ROW_COUNT) < columns.pop("true_probability"))
@@ -76,10 +74,12 @@ def measure_member(member, variant, duration_s):
     process, latencies_s = psutil.Process(find_learner_pid(member)), []
     with member.create_client() as client:
         producer, first_cpu_s = client.create_producer("feed"), sum(process.cpu_times()[:2])
+        first_time_s = time.monotonic()
         for columns in generate_batches(member.index, duration_s, "stolen" in variant):
             start_s = time.monotonic()
             producer.send({name: values.tolist() for name, values in columns.items()})
             latencies_s.append(time.monotonic() - start_s)
+            time.sleep(max(0, first_time_s + len(latencies_s) * ROUND_S - time.monotonic()))
         cpu_s = sum(process.cpu_times()[:2]) - first_cpu_s
         tree_count = (client.get_status().get("local_features") or {}).get("tree_count", 0)
     status = Path(f"/proc/{process.pid}/status").read_text().split()

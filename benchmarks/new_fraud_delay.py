@@ -1,67 +1,101 @@
-"""How long a default member at 1,500 rows/s takes to learn a new kind of fraud.
+"""How long card history at 1,500 rows/s takes to learn a new kind of fraud.
 
 Usage: python -m benchmarks.new_fraud_delay
 
-The feed is that of `default_member.py` with stolen cards, and a local column of noise. From a
-member's onset, a new terminal has only frauds, and so has a new value of that column, which only a
-fit of the trees can learn. A delay ends when such a row has MIN_ODDS_RATIO times the usual odds.
+This replays the feed of `default_member.py` with stolen cards, a local column of noise, and a new
+compromised terminal in each minute. A task takes as long as its CPU time. From each onset, a further
+terminal has only frauds, and so has a new value of the column, which only a fit can learn. A delay
+ends when the term gives such rows MIN_ODDS_RATIO times the usual odds.
 """
 
 import itertools
+import os
+import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
+import msgspec
 import numpy as np
 
-from benchmarks.default_member import ROUND_S, ROW_COUNT, generate_batches, start_members
+from benchmarks.default_member import ROUND_S, ROW_COUNT, generate_batches
+from meshwell.features import BENCHMARK_FEATURES, RowEncoder, RowKind
+from meshwell.local_features import LocalFeatureModel, LocalFeatureState
+from meshwell.storage import LocalFileSystem
+from meshwell.storage.segments import SegmentDirectory
+from meshwell_testbed.backtest.member_model import finish_steps
+from tests.local_features.histories import START_S
 
-DURATION_S, PROBE_INTERVAL_S, MIN_ODDS_RATIO = 1_300, 2, 20
-ONSETS_S, PATTERN_FRAUDS_PER_S, TERMINAL_FRAUDS_PER_S = (500, 600, 700, 800), (0.5, 4), 0.5
+ONSETS_S, VALUE_FRAUDS_PER_S, TERMINAL_FRAUDS_PER_S = range(400, 1_000, 100), (1, 4), 0.3
+MAX_DELAY_S, PROBE_ROUND_COUNT, MIN_ODDS_RATIO = 900, 5, 5
 NEW_VALUES = {"merchant_id": 987_654_321, "device_score": 9.0}
-CHANGES = {"local_features": {"card_key": 64 * "0", "columns": {"device_score": "number"}}}
+COLUMNS = ("card_id", "card"), ("device_score", "number")
+ENCODER = RowEncoder(BENCHMARK_FEATURES, local_columns=COLUMNS)
 
 
-def measure_delays(member, onset_s, pattern_rate):
-    """Return by column the delay in seconds, unless the run ends first."""
-    rng, delays_s = np.random.default_rng([1, member.index]), {}
-    rates = dict(zip(NEW_VALUES, (TERMINAL_FRAUDS_PER_S, pattern_rate), strict=True))
-    with member.create_client() as client:
-        producer = client.create_producer("feed")
-        for index, columns in enumerate(generate_batches(member.index, DURATION_S, True)):
-            columns["device_score"], age_s = rng.normal(size=ROW_COUNT), index * ROUND_S - onset_s
-            probes = {name: values[:20].copy() for name, values in columns.items()}
-            for name, value in NEW_VALUES.items() if age_s >= 0 else ():
-                is_new = rng.random(ROW_COUNT) < rates[name] * ROUND_S / ROW_COUNT
-                columns[name] = np.where(is_new, value, columns[name])
-                columns["is_fraud"][is_new] = 1
-            producer.send({name: values.tolist() for name, values in columns.items()})
-            if age_s >= 0 and index % round(PROBE_INTERVAL_S / ROUND_S) == 0:
-                for name in NEW_VALUES.keys() - delays_s:
-                    new_probes = probes | {name: np.full(20, NEW_VALUES[name])}
-                    if compute_logit(client, new_probes) > compute_logit(client, probes) + np.log(
-                        MIN_ODDS_RATIO
-                    ):
-                        delays_s[name] = round(age_s)
-            if len(delays_s) == len(NEW_VALUES):
-                break
-    return delays_s
+def encode_rows(columns, kind):
+    body = msgspec.json.encode({name: values.tolist() for name, values in columns.items()})
+    return finish_steps(ENCODER.encode_body(body, "application/json", kind))
 
 
-def compute_logit(client, rows):
-    """Return the mean logit of `rows`, which are their cards' first."""
-    rows = rows | {"card_id": time.time_ns() + np.arange(len(rows["card_id"]))}
-    scores = client.score(
-        {x: y for x, y in rows.items() if x not in ("is_fraud", "transaction_id")}
+def add_frauds(columns, name, value, frauds_per_s, rng):
+    is_new = rng.random(ROW_COUNT) < frauds_per_s * ROUND_S / ROW_COUNT
+    columns[name][is_new], columns["is_fraud"][is_new] = value, 1
+
+
+def compute_mean_term(model, columns, wall_s):
+    batch = encode_rows({x: y[:50] for x, y in columns.items() if x != "is_fraud"}, None)
+    return np.nan_to_num(finish_steps(model.score_arrivals(batch, wall_s, np.arange(50)))[1]).mean()
+
+
+def replay_feed(directory, onset_s, value_frauds_per_s):
+    """Return the delay in seconds for each of NEW_VALUES, and the tasks' CPU per round in ms."""
+    segments = SegmentDirectory(LocalFileSystem(), directory), itertools.count().__next__
+    model = LocalFeatureModel(
+        LocalFeatureState(), BENCHMARK_FEATURES, COLUMNS, bytes(32), 120, *segments
     )
-    probabilities = np.array(scores.probabilities)
-    return np.mean(np.log(probabilities) - np.log1p(-probabilities))
+    rng, delays_s = np.random.default_rng([onset_s, 1]), dict.fromkeys(NEW_VALUES, MAX_DELAY_S)
+    apply_result, task_end_s, cpu_s = None, 0.0, 0.0
+    for index, columns in enumerate(generate_batches(onset_s, onset_s + MAX_DELAY_S, True)):
+        wall_s, age_s = START_S + index * ROUND_S, index * ROUND_S - onset_s
+        columns |= {
+            "event_time": np.full(ROW_COUNT, wall_s),
+            "device_score": rng.normal(size=ROW_COUNT),
+        }
+        for name in (x for x, delay_s in delays_s.items() if 0 <= age_s < delay_s == MAX_DELAY_S):
+            if index % PROBE_ROUND_COUNT == 0:
+                probes = columns | {name: np.full(ROW_COUNT, NEW_VALUES[name])}, columns
+                new_term, term = (compute_mean_term(model, x, wall_s) for x in probes)
+                delays_s[name] = age_s if new_term > term + np.log(MIN_ODDS_RATIO) else MAX_DELAY_S
+        if max(delays_s.values()) < MAX_DELAY_S:
+            break
+        add_frauds(columns, "merchant_id", 10**6 + wall_s // 60, TERMINAL_FRAUDS_PER_S, rng)
+        for name, rate in zip(NEW_VALUES, (TERMINAL_FRAUDS_PER_S, value_frauds_per_s), strict=True):
+            add_frauds(columns, name, NEW_VALUES[name], rate * (age_s >= 0), rng)
+        batch = encode_rows(columns, RowKind.LABELLED)
+        model.add_batch(batch, model.create_rows(batch, wall_s), 0, batch.labels, wall_s)
+        while task := model.create_write_task():
+            task()()
+        while task_end_s < wall_s + ROUND_S:
+            if apply_result:
+                apply_result = apply_result()
+            if not (task := model.create_refit_task(task_end_s := max(task_end_s, wall_s))):
+                break
+            start_s, apply_result = time.process_time(), task()
+            task_s = time.process_time() - start_s
+            task_end_s, cpu_s = task_end_s + task_s, cpu_s + task_s
+    return *delays_s.values(), 1e3 * cpu_s / index
+
+
+def measure_delays(onset_s, value_frauds_per_s):
+    with tempfile.TemporaryDirectory() as directory:
+        return replay_feed(Path(directory), onset_s, value_frauds_per_s)
 
 
 if __name__ == "__main__":
-    cases = list(itertools.product(ONSETS_S, PATTERN_FRAUDS_PER_S))
-    with start_members([CHANGES] * len(cases)) as members, ThreadPoolExecutor(len(cases)) as pool:
-        results = pool.map(measure_delays, members, *zip(*cases, strict=True))
-        for (onset_s, rate), delays_s in zip(cases, results, strict=True):
-            print(
-                f"onset at {onset_s} s, {rate} frauds/s with the new value: {delays_s}", flush=True
-            )
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        for rate in VALUE_FRAUDS_PER_S:
+            results = np.array(list(pool.map(measure_delays, ONSETS_S, itertools.repeat(rate))))
+            names = "terminal, s", f"value with {rate} frauds/s, s", "CPU per round, ms"
+            for name, values in zip(names, results.T, strict=True):
+                print(f"{name}: mean {values.mean():.1f} of {values.round(1).tolist()}", flush=True)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from meshwell.features import LabelCode, RowKind
-from meshwell.local_features import labels, model, sampling, schedule
+from meshwell.local_features import card_index, history, labels, model, sampling, schedule
 from meshwell.local_features.labels import STATEMENT_DTYPE, LabelTable
 from tests.local_features import test_learner
 from tests.local_features.histories import DAY_S
@@ -132,3 +132,20 @@ def test_merges_of_labels_resolve_only_the_new_ids_and_equal_one_merge(monkeypat
         table.merge_statements(part.tobytes(), 0)()
     assert table.merged == expected.merged != b""
     assert max(byte_counts) <= 3 * 30 * STATEMENT_DTYPE.itemsize
+
+
+def test_cards_that_older_rows_displaced_return_with_a_fit_beside_a_live_feed(
+    tmp_path, monkeypatch
+):
+    (earlier, later), member = create_history(), Member(tmp_path)
+    monkeypatch.setattr(model, "MAX_FULLY_INDEXED_ROW_COUNT", 1_000)
+    for module in card_index, history, model:
+        monkeypatch.setattr(module, "MAX_INDEXED_ROW_COUNT", len(earlier["hour"]))
+    member.load_history(earlier)
+    ids, times_s = earlier["transaction_id"] + 10**9, earlier["event_time"] - 60 * DAY_S
+    member.send_rows(earlier | {"transaction_id": ids, "event_time": times_s})
+    assert member.model.get_status().indexed_card_share < 0.9
+    steps = member.model._start_fit()
+    member.send_rows(select_rows(later, slice(1)))
+    model._finish_steps(steps)
+    assert member.model.get_status().indexed_card_share > 0.9

@@ -39,7 +39,7 @@ def create_forecast(tmp_path, kind, has_late_reports, rate, **status):
     return check_disk_forecast(config, alliance, status)
 
 
-@pytest.mark.parametrize(("row_count", "peak_gb"), [(365_000, 0.355), (3_600_000, 0.453)])
+@pytest.mark.parametrize(("row_count", "peak_gb"), [(365_000, 0.232), (3_600_000, 0.368)])
 def test_memory_is_within_a_fifth_of_the_measured_peak(tmp_path, row_count, peak_gb):
     """The peaks are those of `benchmarks/card_costs.py`, with 120 days of rows."""
     rate = row_count / (120 * 86_400)

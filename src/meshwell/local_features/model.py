@@ -14,7 +14,13 @@ import numpy as np
 from meshwell.arrays import Float64Array, IntArray
 from meshwell.features import EncodedBatch, FeatureSpec, LabelCode, PackedBatch
 from meshwell.features.local_columns import LocalColumns
-from meshwell.local_features.card_index import BUCKET_COUNT, CardIndex, join_rows, select_history
+from meshwell.local_features.card_index import (
+    BUCKET_COUNT,
+    MAX_INDEXED_ROW_COUNT,
+    CardIndex,
+    join_rows,
+    select_history,
+)
 from meshwell.local_features.coverage import count_cards, find_covered_days
 from meshwell.local_features.history import ArrivingRows, CardHistory
 from meshwell.local_features.labels import STATEMENT_DTYPE, LabelTable
@@ -44,6 +50,7 @@ from meshwell.storage.transaction_segments import Rows
 
 # Memory has the rows of this many covered days, or all rows if they are few.
 INDEXED_DAY_COUNT, MAX_FULLY_INDEXED_ROW_COUNT = 45, 2_000_000
+INDEX_GROWTH_FACTOR = 1.1  # of the stored rows, after which an index at its limit is built again
 MAX_START_ROW_COUNT = 200_000  # A start indexes so few rows itself, and others after it serves.
 MERGED_STATEMENTS_PER_S = 20_000
 MIN_MERGE_INTERVAL_S, BULK_INTERVAL_S = 1.0, 2.0
@@ -80,6 +87,15 @@ class LocalFeatureStatus(msgspec.Struct, frozen=True):
     recent_score_count: int
     base_score_count: int
     new_card_score_count: int
+
+
+class IndexScope(msgspec.Struct, frozen=True):
+    """Arriving rows keep an index up to date until one of these changes."""
+
+    start_s: float
+    first_day: int
+    resent_days: list[int]
+    size_class: int  # Rows before `start_s` may have displaced cards.
 
 
 def _finish_steps(steps: FitSteps) -> None:
@@ -127,7 +143,7 @@ class LocalFeatureModel:
         self._first_day, self._merge_time_s, self._check_time_s = 0, 0.0, 0.0
         self._schedule = FitSchedule()
         self._copy_count = 0  # the stored rows that the last fit did not count
-        self._index_scope: tuple[float, int, list[int]] | None = None
+        self._index_scope: IndexScope | None = None
         scored_rows = join_rows([state.scored_rows])
         self._history = CardHistory(scored_rows, state.newest_time_s, state.card_counts)
         if self._store.count_rows() <= MAX_START_ROW_COUNT:
@@ -352,18 +368,18 @@ class LocalFeatureModel:
             *self._score_counts.tolist(),
         )
 
-    def _get_index_scope(self) -> tuple[float, int, list[int]]:
-        """Return the first time, the first day of arrival and the resent days of a new index."""
+    def _get_index_scope(self) -> IndexScope:
         days, start_s = find_covered_days(self._history.card_counts), -math.inf
         row_count = self._store.count_rows() - self._copy_count
         if row_count > MAX_FULLY_INDEXED_ROW_COUNT and len(days) > INDEXED_DAY_COUNT:
             start_s = float(days[-INDEXED_DAY_COUNT] * DAY_S)
-        return start_s, self._first_day, self._resent_days
+        size_class = round(math.log(max(row_count, MAX_INDEXED_ROW_COUNT), INDEX_GROWTH_FACTOR))
+        return IndexScope(start_s, self._first_day, self._resent_days, size_class)
 
     def _start_load(self) -> FitSteps:
         """Index the stored rows. Until the first load ends, no card gets a term."""
         self._history.start_index()
-        index = CardIndex((scope := self._get_index_scope())[0])
+        index = CardIndex((scope := self._get_index_scope()).start_s)
         first_day = int(max(self._first_day, index.start_s / DAY_S - 1))  # It may be a day early.
         cards = self._store.create_reader(self._layout, first_day)()
 
@@ -373,7 +389,9 @@ class LocalFeatureModel:
 
         def generate_steps() -> FitSteps:
             for rows in cards:
-                index.add_cards(self._select_card_rows(rows.take(select_copies(rows, scope[2]))))
+                index.add_cards(
+                    self._select_card_rows(rows.take(select_copies(rows, scope.resent_days)))
+                )
                 if index.bucket_limit < BUCKET_COUNT:
                     break
                 yield None

@@ -6,9 +6,10 @@ from meshwell.arrays import IntArray
 # change it waits for an interval that grows with the rows.
 BULK_SHARE, BULK_ROW_COUNT = 0.03, 2_000_000
 FIT_INTERVAL_S, FITTED_ROWS_PER_S = 300.0, 2_000
-# Of one core, while rows keep arriving. A change is urgent if most rows are new, or if BULK_SHARE
-# of the frauds exceed what the new rows would have at FRAUD_RATE_MARGIN times the earlier rate.
-MAX_CPU_SHARE, MAX_URGENT_CPU_SHARE, FRAUD_RATE_MARGIN = 0.003, 0.03, 1.25
+# Of one core, while rows keep arriving. A change is urgent if the rows grow by URGENT_ROW_GROWTH, or
+# if BULK_SHARE of the frauds exceed what the new rows have at FRAUD_RATE_MARGIN times the old rate.
+MAX_CPU_SHARE, MAX_URGENT_CPU_SHARE = 0.005, 0.03
+URGENT_ROW_GROWTH, FRAUD_RATE_MARGIN = 3, 1.1
 
 
 class FitSchedule:
@@ -28,7 +29,8 @@ class FitSchedule:
         age_s, idle_s = abs(wall_s - self._start_s), abs(wall_s - self._change_time_s)
         old_counts = (sizes - change_counts).clip(1)
         row_growth, fraud_growth = change_counts / old_counts
-        is_urgent = row_growth > 1 or fraud_growth > FRAUD_RATE_MARGIN * row_growth + BULK_SHARE
+        is_urgent = row_growth > URGENT_ROW_GROWTH
+        is_urgent |= fraud_growth > FRAUD_RATE_MARGIN * row_growth + BULK_SHARE
         is_affordable = self.cpu_s <= age_s * (MAX_URGENT_CPU_SHARE if is_urgent else MAX_CPU_SHARE)
         # A feed with regular pauses raises the excess until they are too short.
         if not (is_affordable or idle_s > max(0, self._compute_excess(wall_s))):

@@ -138,7 +138,8 @@ static void fill_histogram(Derivatives *histogram, Py_ssize_t width, const Sampl
     memset(histogram, 0, width * BIN_COUNT * sizeof(Derivatives));
     for (; row < end; row++) {
         const SampledRow copy = *row;
-        __builtin_prefetch(row[end - row > 8 ? 8 : 0].bins + width / 2);
+        const uint8_t *later_bins = row[end - row > 16 ? 16 : 0].bins;
+        __builtin_prefetch(later_bins), __builtin_prefetch(later_bins + width - 1);
 #pragma GCC unroll 4
         for (Py_ssize_t i = 0; i < width; i++) histogram[i * BIN_COUNT + copy.bins[i] % BIN_COUNT] += copy.derivatives;
     }

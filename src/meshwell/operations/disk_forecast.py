@@ -21,7 +21,7 @@ from meshwell.storage.transaction_segments import MAX_DATA_FILE_COUNT, create_tr
 # From `benchmarks/id_store.py replay`, per id of the retention period and one more day.
 DISK_BYTES_PER_ID, MEMORY_BYTES_PER_ID = 16.4, 1.42
 # From `benchmarks/card_costs.py`: a learner without card history, and a row of the trees' sample.
-PROCESS_BYTES, BYTES_PER_FITTED_ROW = 1e8, 750
+PROCESS_BYTES, BYTES_PER_FITTED_ROW = 1e8, 500
 
 
 def check_disk_forecast(
