@@ -102,7 +102,7 @@ def compute_features(columns):
         compute_history(history, history, days, row_count),
     )
     values = table.create_columns(rows, features, days, labels.merchant_frauds, shares)
-    return np.column_stack([values, history["merchant"]]), table.category_indexes.tolist()
+    return np.column_stack([*values, history["merchant"]]), table.category_indexes.tolist()
 
 
 def score_with_lightgbm(columns, test_day):

@@ -3,7 +3,7 @@
 Usage: python -m benchmarks.new_fraud_delay
 
 This replays the feed of `default_member.py` with stolen cards, a local column of noise, and a new
-compromised terminal in each minute. A task takes as long as its CPU time. From each onset, a further
+compromised terminal each minute. A task takes as long as its CPU time. From each onset, one more
 terminal has only frauds, and so has a new value of the column, which only a fit can learn. A delay
 ends when the term gives such rows MIN_ODDS_RATIO times the usual odds.
 """

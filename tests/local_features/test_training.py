@@ -27,15 +27,17 @@ def compute_training_inputs(directory, columns):
     """Return the features from which a fit derives its bins, in the order of the rows' times."""
     member = Member(directory, local_columns=COLUMNS)
     member.send_rows(columns, RowKind.LABELLED)
+    inputs, find_edges = [], training.find_edges
 
-    def raise_inputs(values, _):
-        raise InputsFoundError(values)
+    def end_fit(*_):
+        raise InputsFoundError
 
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(training, "find_edges", raise_inputs)
-        with pytest.raises(InputsFoundError) as error:
+        patch.setattr(training, "find_edges", lambda x, y: inputs.append(x) or find_edges(x, y))
+        patch.setattr(training, "fit_offsets", end_fit)
+        with pytest.raises(InputsFoundError):
             member.model.update_model()
-    return error.value.args[0]
+    return np.column_stack(inputs)
 
 
 @pytest.mark.parametrize(("row_index", "omitted"), [(5_000, []), (9_000, []), (9_000, ["card_id"])])

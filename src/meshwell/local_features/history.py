@@ -74,9 +74,9 @@ class MerchantFrauds:
             bounds_s = np.maximum(known_s, times_s), times_s + window_s
             self._bounds.append([np.sort((bases + x)[is_counted]) for x in bounds_s])
 
-    def count_frauds(self, merchants: Rows, times_s: Float64Array) -> Float64Array:
+    def count_frauds(self, merchants: Rows, times_s: Float64Array) -> Float32Array:
         keys = merchants * 2.0**34 + times_s
-        keys, counts = keys[order := keys.argsort()], np.empty((len(self._bounds), len(keys)))
+        keys, counts = keys[order := keys.argsort()], np.empty((2, len(keys)), "f4")
         for window_counts, (starts, ends) in zip(counts, self._bounds, strict=True):
             window_counts[order] = starts.searchsorted(keys) - ends.searchsorted(keys)
         return counts

@@ -73,7 +73,7 @@ def draw_sample(
     has_fraud = np.zeros(2 ** (64 - ID_PREFIX_SHIFT), bool)
     has_fraud[labels.fraud_ids >> ID_PREFIX_SHIFT] = True
     while True:
-        counts, parts = _StoreCounts(card_share), []
+        counts, buffers = _StoreCounts(card_share), [bytearray() for _ in Sample._fields]
         for rows in read_cards():
             cards = rows["key"] >> 24
             counts.add_cards(rows[: cards.searchsorted(int(card_share * CARD_LIMIT))])
@@ -81,23 +81,21 @@ def draw_sample(
             rows = rows.take(select_copies(rows[:end], plan.resent_days))
             is_fraud = has_fraud.take(rows["id"] >> ID_PREFIX_SHIFT)
             is_fraud[is_fraud] = labels.find_frauds(rows.compress(is_fraud))
-            parts.append(_sample_cards(rows, is_fraud, merchant_field, plan))
+            part = _sample_cards(rows, is_fraud, merchant_field, plan)
+            for buffer, column in zip(buffers, part, strict=True):
+                buffer.extend(column.tobytes())
             if end < len(cards):
                 break
             yield
         summary, used_plan = counts.create_summary(), plan
         if (plan := _create_plan(summary, card_share)) == used_plan:
             break
-    sample = Sample._make(map(_concatenate, zip(*parts, strict=True)))
-    del parts
-    indexes = select_copies(sample.rows, plan.resent_days, is_by_card=False)
-    order = sample.rows["time_s"][indexes].argsort(kind="stable")
-    return sample.take_rows(indexes[order]), summary
-
-
-def _concatenate(parts: tuple[Rows, ...]) -> Rows:
-    """NumPy would copy a structured array field by field."""
-    return np.concatenate([x.view(f"V{x.itemsize}") for x in parts]).view(parts[0].dtype)
+    columns: list[Rows] = [
+        np.frombuffer(buffers.pop(0), x.dtype).reshape(-1, *x.shape[1:]) for x in part
+    ]
+    indexes = select_copies(columns[0], plan.resent_days, is_by_card=False)
+    indexes = indexes[columns[0]["time_s"][indexes].argsort(kind="stable")]
+    return Sample._make(columns.pop(0).take(indexes, 0) for _ in part), summary
 
 
 def _create_plan(summary: StoreSummary, card_share: float) -> _Plan:

@@ -6,7 +6,7 @@ from meshwell.arrays import IntArray
 # change it waits for an interval that grows with the rows.
 BULK_SHARE, BULK_ROW_COUNT = 0.03, 2_000_000
 FIT_INTERVAL_S, FITTED_ROWS_PER_S = 300.0, 2_000
-# Of one core, while rows keep arriving. A change is urgent if the rows grow by URGENT_ROW_GROWTH, or
+# Of one core, while rows keep arriving. A change is urgent if rows grow by URGENT_ROW_GROWTH, or
 # if BULK_SHARE of the frauds exceed what the new rows have at FRAUD_RATE_MARGIN times the old rate.
 MAX_CPU_SHARE, MAX_URGENT_CPU_SHARE = 0.005, 0.03
 URGENT_ROW_GROWTH, FRAUD_RATE_MARGIN = 3, 1.1

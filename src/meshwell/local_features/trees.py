@@ -20,16 +20,15 @@ MAX_OFFSET_STEP_COUNT, MIN_OFFSET_GAIN = 12, 1.0  # The gain is in nats per grou
 
 
 def find_edges(values: Float32Array, labels: BoolArray) -> Float32Array:
-    """Return quantiles of each column, with equal weight for both labels.
+    """Return quantiles of a feature, with equal weight for both labels.
 
     The first edge separates the missing values.
     """
-    edges = np.full((values.shape[1], BIN_COUNT - 1), -np.inf, np.float32)
-    classes = np.flatnonzero(labels), np.flatnonzero(~labels)
-    rows = np.append(*(x[np.arange(EDGE_ROW_COUNT) * len(x) // EDGE_ROW_COUNT] for x in classes))
-    for column, column_edges in zip(values.T, edges, strict=True):
-        if count := np.count_nonzero(~np.isnan(ordered := np.sort(column[rows]))):
-            column_edges[1:] = ordered[np.arange(1, BIN_COUNT - 1) * count // (BIN_COUNT - 1)]
+    edges, steps = np.full(BIN_COUNT - 1, -np.inf, np.float32), np.arange(EDGE_ROW_COUNT)
+    classes = values[labels], values[~labels]
+    ordered = np.sort(np.concatenate([x[steps * len(x) // EDGE_ROW_COUNT] for x in classes]))
+    if count := np.count_nonzero(~np.isnan(ordered)):
+        edges[1:] = ordered[np.arange(1, BIN_COUNT - 1) * count // (BIN_COUNT - 1)]
     return edges
 
 
@@ -52,8 +51,7 @@ def fit_offsets(
     weights: Float32Array,
 ) -> Iterator[None]:
     """Add to `logits` a term for each group of each grouping, which comes with its ridge."""
-    groupings = [(groups.astype(np.uint16), ridge) for groups, ridge in groupings]
-    groupings = [(groups - groups.min(), ridge) for groups, ridge in groupings]
+    groupings = [((x - x.min()).astype(np.uint16), ridge) for x, ridge in groupings]
     all_terms = [np.zeros(int(groups.max()) + 1) for groups, _ in groupings]
     for _ in range(MAX_OFFSET_STEP_COUNT):
         gains = []
