@@ -157,3 +157,33 @@ The same runs answer whether a longer period between updates keeps the gain shar
 
 The development machine is shared, so it cannot answer these questions for one otherwise idle machine of 32 cores. How do the main job, 1,000 learners and 1,500 learners run at `85ff0c8a`,
 and after the changes to overload, the writes and the round? In which seconds do the slowest acknowledgements fall, and what does the disk do in them? What does each change gain by itself at those sizes?
+
+### Before, on a busy host
+
+`benchmarks/time_profile.py` at `85ff0c8a`, one run each, on a virtual machine with 32 AMD EPYC cores, 62 GB, and ext4 without a journal. Its floor was 0.81 ms per round, with an acknowledgement p99 of 3.1 ms.
+
+| | Main job, seed 141 | 1,000 learners, 300 rounds, seed 142 |
+| --- | --- | --- |
+| Share of the cores that the host took | 20%: 40% until 150 s, none after 400 s | 15% |
+| The command; its paced rounds, s | 825; 600 | 265; 60 |
+| CPU per round, ms | 3.71 | 4.00 |
+| Machine time; its limit, s | 209; 45 | 38; 7.6 |
+| Started | 18, 24, 25 | 18, 27, 29 |
+| Active | 64, 64, 64 | 91, 91, 92 |
+| Last batch acknowledged | 663, 663, 663 | 151, 151, 152 |
+| Stopped | 695, 695, 696 | 217, 219, 220 |
+| Acknowledgement: median; slowest 1% | 6.2 ms; **9.0 s** | 1.3 s; **7.1 s** |
+| Score: median; slowest 1%, ms | 1.8; 57 | 2.9; 96 |
+| A learner has a blocked thread | 15% | **86%** |
+| Its CPU time: interpreter; TLS and network; disk code; page faults | 37; 6; 13; 5% | 34; 6; 9; 7% |
+| Cores idle | 48% | 22% |
+| Disk: writes/s; MB/s | 12,900; 76 | 9,800; 80 |
+| Gain share; peak disagreement | 0.931; 0.21 | 0.768; 0.42 |
+| Rows shared; violations | 100%; 0 | 100%; 0 |
+
+The profile then counted each learner's heartbeat process as a learner. The blocked shares are therefore twice what it printed, and its times on a core were discarded.
+
+**The last were last because the kernel throttled their syncs.** In both runs, 84 to 87% of the sampled blocked threads were in `wbt_wait`, and 60 to 70% were syncing the batch log. In the worst seconds, the device was only about half busy.
+The main job's slowest acknowledgements fall between 15 and 80 s, while the host took the most. After 400 s, only one second has a p99 over 60 ms.
+
+1,500 learners do not fit in 62 GB: a run at `07dad86d` was ended for lack of memory 46 s after genesis. Its substitute is 1,125 learners pinned to 24 cores, which is the same 47 per core.
