@@ -13,7 +13,7 @@ With 1,000 learners on 32 cores, the acknowledgement p99 was 7 to 99 s while 13 
 ## Decision
 
 A round's *delay* is its wait for a core, or its lag beyond one round if that is more. Under overload, the rate falls by 1.5% per 10 ms of delay, and by at most 30%.
-It rises by 0.03 in a round with under 2 ms, which happens about as often as the cores are idle: in 50% of the rounds with 16% idle, and in 1% with none.
+It rises by 0.03 in a round with under 2 ms, which happens about as often as the cores are idle: in 30 to 50% of the rounds with 16% idle, and in 1% with none.
 A saturated host thus keeps the earlier equilibrium, and an idle one recovers in a few seconds. The highest paced rate is one write per round instead of one in two.
 
 Refits had a credit that was full at all learners by the time that their refits fell due. Each learner now has its own cycle in 300 rounds, which needs no credit. That was not measured by itself.
@@ -48,7 +48,7 @@ The chosen mixture had 0.1; 1.1 with 80 learners in a later run, and 11; 24 with
 | Variant | Outcome |
 | --- | --- |
 | No memory: the interval follows the lag, from 1 round at 0.1 s to 40 at 0.5 s | The cores stayed full and the lag at 0.3 s, since retries cost 0.25 ms per round. The score p99 was 10 s instead of 0.8. |
-| The same with a smoothed lag and lower limits | With 102 learners, a peak disagreement of 0.38 to 0.68 instead of 0.15, and no shorter acknowledgements |
+| The same with a smoothed lag and lower limits | With 102 learners, a peak disagreement of 0.38 to 0.68 instead of 0.15, and no shorter acknowledgements. The earlier rule was favored there, because it was still pacing from the start of the processes. |
 | `SCHED_BATCH` for the refits' thread, for all other threads, or for the process | No effect. During a refit, 5% of a saturated learner's rounds wait over 250 ms to start, probably for the interpreter lock. |
 
 A wrong guess was that a lag under 1 s is free, so that idle cores prove needless throttling. A saturated host spends about a tenth more CPU time on the same work.

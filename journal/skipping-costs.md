@@ -16,17 +16,17 @@ A host that had begun to skip rounds kept skipping at a load that it had carried
 
 Two cores of a busy machine, tmpfs, 300 rounds. Each pair ran at the same time, once. The second of a pair also has the [new pacer](pacing-recovery.md), and the first pair lacks the third change.
 
-| Learners | Assessments while skipping, ms per round | Peak disagreement | Gain share |
+| Learners | Assessments in seconds 10 to 40, ms per round | Peak disagreement | Gain share |
 | --- | --- | --- | --- |
-| 116, at the limit | 0.22; 0.03 | 0.60; 0.24 | 0.63; 0.74 |
-| 136, beyond it | 0.47; 0.13 | 0.18; 0.16 | 0.00; 0.00 |
+| 116, at the limit | 0.22; 0.01 | 0.60; 0.24 | 0.63; 0.74 |
+| 136, beyond it | 0.35; 0.13 | 0.18; 0.16 | 0.00; 0.00 |
 
 By itself, the first change did not lower the cost: with 120 learners, assessments still took 0.3 to 0.6 ms per round.
 
-Random waits for a core did not reproduce the snapshot's return in 120 simulated runs. It needs one update that a minority applies, and none after it. With that scripted, 31 of 32 runs served a shrinking update,
-and the checker flagged one. With the change, no snapshot changed more than twice.
+Random waits for a core did not reproduce the snapshot's return in 120 simulated runs. It needs one update that a minority applies, and none after it. With that scripted, snapshots changed up to 24 times in 32 runs,
+and the checker flagged one run. With the change, no snapshot changed more than twice.
 
-**Costs.** While rounds are skipped, up to three times as many full states are sent. If every learner skips rounds, the snapshots stay apart by that last update, instead of converging to the older state.
+**Costs.** With 136 learners, 2.5 times as many full states were sent. If every learner skips rounds, the snapshots stay apart by that last update, instead of converging to the older state.
 
 ## Tried and dropped
 
