@@ -17,5 +17,5 @@ Each file records a problem, the options that were tried with their numbers, and
 | The network | [The overlay's collapse](overlay-collapse.md), [large rosters](large-rosters.md), [outbound-only members](outbound-only.md), [roster and TLS](roster-and-pinned-tls.md), [signed versions](signed-versions.md), [transport](peer-transport.md), [round clock](round-clock-and-links.md), [clock ballots](clock-ballots.md), [slow links](link-latency.md), [handshake storms](handshake-storm.md) |
 | Input | [Encoding](feature-encoding.md), [one rule per column](strict-encoder.md), [files](importer.md), [counting a row once](file-ingest.md), [their speed](file-speed.md), [declared codes](default-collisions.md), [a model that changes](model-changes.md) |
 | Serving | [Model ids and replicas](model-history.md), [OpenAPI, ONNX, secrets and hosting](serving-interfaces.md), [quality on matured labels](score-quality.md), [the client](client.md), [alerts](alerts.md) |
-| Speed | [Where the time goes](time-profile.md), [CPU per round](cpu-per-round.md), [the cycle's kernels](cycle-kernels.md), [a round without rows](idle-round.md), [the first 300 rounds](young-rounds.md), [requests](request-path.md), [links](link-cpu.md), [overload](overload-priority.md), [lagging rounds](lagging-rounds.md), [weighted pacing](weighted-pacing.md), [its recovery](pacing-recovery.md), [the cost of skipping](skipping-costs.md), [an agreed stride](round-stride.md), [tail latency](tail-latency.md) |
+| Speed | [Where the time goes](time-profile.md), [CPU per round](cpu-per-round.md), [the cycle's kernels](cycle-kernels.md), [a round without rows](idle-round.md), [the first 300 rounds](young-rounds.md), [requests](request-path.md), [links](link-cpu.md), [overload](overload-priority.md), [lagging rounds](lagging-rounds.md), [weighted pacing](weighted-pacing.md), [its recovery](pacing-recovery.md), [the cost of skipping](skipping-costs.md), [an agreed stride](round-stride.md), [tail latency](tail-latency.md), [the disk in an overload](disk-tail.md) |
 | Testing | [The simulator](simulator.md), [real processes](test-bed.md), [the checker](strict-checker.md), [workloads](workload-generator.md), [sanitizers and fuzzing](sanitizers.md) |

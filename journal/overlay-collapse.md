@@ -41,4 +41,4 @@ The budget alone gained nothing here: the loop needs only one dial per learner a
 
 A slow disk still costs accuracy, because a learner without a reserved round leaves its neighbors' averaging. In the simulator, 24 members had slow syncs from round 100 to 300.
 At round 600, the gain share was 0.879 without the fault, 0.852 with syncs of 4 s, and 0.811 with 8 s (seed 1, epsilon 16). No row was lost.
-A reservation of 100 rounds instead of 29 gave 0.864 and 0.834, so it recovers only a third of that, and a crash would skip more rows.
+A reservation of 100 rounds instead of 29 gave 0.864 and 0.834, so it recovers only a third of that, and a crash would skip more rows. Over more seeds and rounds, the loss is [only a delay](disk-tail.md#slow-syncs-cost-time).

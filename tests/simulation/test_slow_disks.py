@@ -37,3 +37,18 @@ def test_member_whose_disk_stays_too_slow_is_replaced_until_it_recovers():
             assert not any(0 in slots for slots in list_neighbors(simulation))
         simulation.run_rounds(150)
         assert list_neighbors(simulation) == neighbors
+
+
+@pytest.mark.parametrize("delay_s", [4.0, 8.0])
+def test_slow_syncs_only_delay_the_rows(delay_s):
+    fault = DiskFault(members=range(6), sync_delay_s=delay_s, start_round=30, duration_rounds=200)
+    with start_simulation(6, [fault]) as simulation:
+        simulation.run_rounds(450)
+        for report in simulation.get_reports():
+            counts = report.row_counts
+            assert counts["shared_row_count"] > 0.95 * counts["transaction_count"] > 0
+            assert (
+                counts["shared_row_count"] + counts["waiting_row_count"]
+                == (counts["transaction_count"])
+            )
+        assert not get_violations(simulation)
