@@ -12,7 +12,7 @@ import pytest
 from meshwell.storage import BatchLog, LocalFileSystem, copy_batch_log, lock_directory
 
 FILE_SYSTEM = LocalFileSystem()
-RECORDS = [random.Random(size).randbytes(size) for size in (1, 4_100, 32_000, 33_000, 700_000)]
+RECORDS = [random.Random(size).randbytes(size) for size in (1, 4_100, 64_000, 66_000, 700_000)]
 
 
 def read_records(directory):

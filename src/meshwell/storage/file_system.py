@@ -19,7 +19,7 @@ _OPEN_FLAGS = {
     "create": os.O_RDWR | os.O_CREAT | os.O_TRUNC,
     "pages": os.O_WRONLY,
 }
-_DIRECT_BUFFER_BYTES = 32 * 1024  # A larger write allocates its own.
+_DIRECT_BUFFER_BYTES = 64 * 1024  # 600 rows with card history. A larger write allocates its own.
 
 
 class Closeable(Protocol):
