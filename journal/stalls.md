@@ -45,7 +45,8 @@ The limit was first a constant 15 s. An independent reviewer saw that a share de
 The cost: with a share delay under 5.4 s, as in the benchmark, every gap of over 3.4 s is a pause again.
 
 An independent tester then ran one round between two stalls of 14 s, as a thrashing host does: 2,360 of 5,300 rows were shared twice, and none under 0.6.0.
-No row enters in the 16 rounds after a stall, so the limit now counts from the first of the stalls that follow each other within those. The same test shows it.
+No row enters in the 16 rounds after a stall, so the limit now counts from the first of the gaps that follow each other within those.
+The first fix joined only stalls, and the tester repeated 1,146 of 5,900 rows with a pause and then a stall. The same test shows both.
 
 A gap within a cycle and the clocks' tolerance is never examined. A standby's warm-up fits into one only with a share delay under 3.4 s, or rounds of over 2.1 s. That remains a case of two copies that never meet.
 

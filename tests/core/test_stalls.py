@@ -88,7 +88,7 @@ def test_stall_that_outlasts_the_warm_up_of_a_standby_is_a_pause(tmp_path, gap_s
 
 
 @pytest.mark.parametrize("delay_s", [3, 5, 10, 16, 60])
-@pytest.mark.parametrize("gaps_s", [[4.4], [8], [14], [30], [14, 14], [5] * 5], ids=str)
+@pytest.mark.parametrize("gaps_s", [[4.4], [8], [14], [30], [14, 14], [20, 14], [5] * 5], ids=str)
 def test_stalled_learner_repeats_no_row_of_a_standby(tmp_path, delay_s, gaps_s):
     """The neighbors restart before the stall ends, so none of them reports the standby."""
     network = Network(tmp_path, 3)

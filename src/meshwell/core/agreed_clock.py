@@ -56,7 +56,8 @@ class AgreedClock:
         self._start_s, self._round_monotonic_s = math.inf, now.monotonic_s
         self._idle_offset_s = now.wall_s - now.monotonic_s  # the later one, until it is agreed
         self._is_paused = self.has_gap = False  # until the next `read_time`
-        self._has_stalled, self._stall_round_count, self._stall_start_s = False, 0, 0.0
+        self._has_stalled, self._stall_round_count = False, 0
+        self._round_count_since_gap, self._first_gap_start_s = math.inf, 0.0
         self._heartbeat_s, self._warm_up_s = (-math.inf, -math.inf), 0.0
 
     @property
@@ -81,6 +82,7 @@ class AgreedClock:
     ) -> None:
         self._heartbeat_s, self._warm_up_s = heartbeat_s, warm_up_s
         self._stall_round_count -= self.is_after_stall
+        self._round_count_since_gap += 1
         self._detect_gap(now.monotonic_s)
 
     def record_later_process(self) -> None:
@@ -141,15 +143,16 @@ class AgreedClock:
         """A long gap between rounds is a stall if the heartbeat covers it, or else a pause.
 
         In a gap of over a warm-up, a standby may have taken over and shared rows, so it is a pause.
-        Stalls count as one until the learner has run long enough between them to notice a standby.
+        Gaps count as one until the learner has run long enough between them to notice a standby.
         """
         round_s, self._round_monotonic_s = self._round_monotonic_s, monotonic_s
         if monotonic_s - round_s > self._max_gap_s:
             self.has_gap, (first_s, last_s) = True, self._heartbeat_s
             is_covered = max(first_s - round_s, monotonic_s - last_s) <= self._max_gap_s
-            if not self.is_after_stall:
-                self._stall_start_s = round_s
-            if not is_covered or monotonic_s - self._stall_start_s > self._warm_up_s:
+            if self._round_count_since_gap > SILENCE_TIMEOUT_TICKS + 1:
+                self._first_gap_start_s = round_s
+            self._round_count_since_gap = 0
+            if not is_covered or monotonic_s - self._first_gap_start_s > self._warm_up_s:
                 self._is_paused = True
             else:
                 self._has_stalled, self._stall_round_count = True, SILENCE_TIMEOUT_TICKS + 1
