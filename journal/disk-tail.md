@@ -65,7 +65,10 @@ With `variants.patch`, 1,000 real learners on 32 cores changed the variant every
 | Short slices | 14,300; 10,500 | 67; 60 | 1.0; 0.8 |
 | Both | 14,300; 10,800 | 85; 84 | 0.3; 1.0 |
 
-Direct writes were kept. Slices add nothing to them, and cannot shorten the wait for a core that the host has taken.
+Direct writes were kept. Slices added nothing to them there, and cannot shorten the wait for a core that the host has taken.
+
+**The queue can still form.** It did in one of three runs of 1,125 learners on 24 cores, with the device 45% busy. With work for 12 cores on four, the script's median was 378, 285 and 122 ms with direct writes,
+and 254, 9 and 11 ms with slices too. So slices are the next thing to try. They were not kept, because no full-size run shows that gain, and a writing thread that preempts a round may affect [send times](send-timing.md).
 
 ## Changes
 
