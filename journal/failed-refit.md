@@ -13,7 +13,7 @@ So a bug in a derived model also stopped ingestion, sharing and snapshot scores.
 | Count it as a failed write in the node, and refuse local scores | Chosen. |
 
 **Fix.** A refit changes nothing until its result is applied, so `node/disk_writer.py` reports its exception as `write_failed`, with the type
-and the line, but not the message, which may quote a row. The rows stay, also in checkpoints. Local scores and the local model's export
+and the line, but not the message, which may quote a row. The rows stay, also in checkpoints. Local scores, the local model's export and `/readyz` (which an independent tester found missing)
 get 503 until a refit succeeds, which is tried every 25 rounds. A pin still scores. Merges continue in between, and bound the memory.
 A start catches the exception of its own refit, and leaves the report to the first retry.
 

@@ -16,10 +16,10 @@ and many rows have every common value.
 | Discount one card's rows at a time | Chosen. |
 
 **Fix.** The eraser groups the erased rows by their card in the card history. An erasure of at most 1,000 rows is one group, because
-an operator may pass one card's rows by id. A larger group discounts nothing. An entry with under 16 values of every field is deleted as before.
+an operator may pass one card's rows by id. More rows of unknown cards discount nothing. A known card's rows always do: an independent tester found that the same limit for a card left the entries of one with 1,200 rows. An entry with under 16 values of every field is deleted as before.
 
-**Cost.** An entry with 16 or more values of one field now stays if it has only rows of several cards of an erasure of over 1,000 rows,
-or of one card with so many. It cannot be told from an entry of other rows. The limit is a judgement, like the 16.
+**Cost.** An entry with 16 or more values of one field now stays if it has only rows of several cards of an erasure of over 1,000 rows.
+It cannot be told from an entry of other rows. Erasing one card with tens of thousands of rows still deletes other rows' entries, since privacy comes first. The limit is a judgement, like the 16.
 
 **Test.** `test_large_erasure_keeps_the_model_history_of_other_rows` in `tests/operations/test_forget.py`. It first passed without the fix,
 because the benchmark's features include the card, which the defaults do not.

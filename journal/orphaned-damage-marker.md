@@ -7,6 +7,7 @@
 
 **Cause.** The marker was tied to the file's name, and nothing removed it.
 
-**Fix.** If the history is absent, the learner removes the other files `models.sqlite*` before it creates one, and so does `forget`.
+**Fix.** If the history is absent, the learner removes its logs, its copy and the marker before it creates one, and so does `forget`.
+The first fix removed all files `models.sqlite*`. An independent tester lost a history that had been renamed to `models.sqlite.bak`, so the suffixes are now listed.
 
 **Test.** `test_repeated_erasure_fails_after_a_failed_read_of_the_model_history` in `tests/operations/test_forget.py`.

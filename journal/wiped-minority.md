@@ -15,6 +15,9 @@ a gain share of -0.01, where they had served 0.61.
 
 **Fix.** In `StateExchange._merge_full_states`. The timeouts start again once most members are reachable, because those may be joining too.
 
+An independent tester found that this stopped every alliance of 12 or more members for good after a general restore. The count of reachable members has only those
+that release, so each waiting learner saw just its neighbors, and the tests had at most 9 members. A learner that has had to wait now adds itself to that count.
+
 **Cost.** After a known loss, a learner answers 503 for as long as half of the roster is unreachable and no neighbor has a trained state that it
 can adopt. That includes a restored learner whose neighbors are all behind it. If the others have left for good, remove them from the roster.
 The status shows `no_quorum` meanwhile, and rows wait: three wiped members of seven shared as many after the heal as before the fix.

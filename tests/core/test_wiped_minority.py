@@ -31,7 +31,13 @@ def wipe_disks(network, slots):
 
 @pytest.mark.parametrize(
     ("member_count", "wiped_count", "is_machine_on", "round_count"),
-    [(5, 2, True, 200), (5, 2, False, 2_000), (4, 2, True, 200), (9, 4, False, 400)],
+    [
+        (5, 2, True, 200),
+        (5, 2, False, 2_000),
+        (4, 2, True, 200),
+        (9, 4, False, 400),
+        (20, 10, True, 400),
+    ],
 )
 def test_wiped_members_serve_nothing_until_the_others_return(
     tmp_path, member_count, wiped_count, is_machine_on, round_count
@@ -66,10 +72,14 @@ def test_wiped_member_adopts_from_a_trained_neighbor_without_a_quorum(tmp_path):
     assert np.linalg.norm(actual - expected) < np.linalg.norm(actual - untrained) / 2
 
 
-def test_wiped_majority_continues(tmp_path):
-    network = train_alliance(tmp_path, 5)
-    for slot in 3, 4:
+@pytest.mark.parametrize(
+    ("member_count", "wiped_count", "round_count"),
+    [(5, 3, 100), (12, 12, 200), (20, 11, 200), (40, 40, 200)],
+)
+def test_wiped_majority_continues(tmp_path, member_count, wiped_count, round_count):
+    network = train_alliance(tmp_path, member_count)
+    for slot in range(wiped_count, member_count):
         network.kill_learner(slot)
-    wipe_disks(network, range(3))
-    network.run_rounds(100)
+    wipe_disks(network, range(wiped_count))
+    network.run_rounds(round_count)
     assert all(learner.get_snapshot() for learner in network.learners.values())

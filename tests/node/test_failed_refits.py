@@ -52,10 +52,13 @@ def send_batch(member, sequence):
 )
 def test_learner_outlives_a_failed_refit(tmp_path, function_name, error_type):
     def check_refusal():
-        wait_until(lambda: request_scores(member, "snapshot").status == 200)
+        wait_until(
+            lambda: request_scores(member, "snapshot").status == 200, ignored_errors=[OSError]
+        )
         wait_until(lambda: get_status(member)["is_batch_log_failing"])
         assert b"refit" in request_scores(member).body
         assert request_scores(member).status == 503
+        assert send_request(member, "GET", "/readyz", member.tokens.score).status == 503
         assert send_request(member, "GET", "/v1/local-model", member.tokens.score).status == 503
 
     def has_equal_scores():
@@ -74,7 +77,6 @@ def test_learner_outlives_a_failed_refit(tmp_path, function_name, error_type):
         for stop_learner in cluster.kill, cluster.stop:
             stop_learner([0])
             cluster.start([0])
-            cluster.wait_until_ready([0])
             check_refusal()
         assert error_type.__name__ in read_events(member, "write_failed")[0]["cause"]
         assert "a value of a row" not in member.log_path.read_text()
@@ -82,5 +84,6 @@ def test_learner_outlives_a_failed_refit(tmp_path, function_name, error_type):
         for sequence in range(2):
             send_batch(reference, sequence)
         wait_until(has_equal_scores)
+        assert send_request(member, "GET", "/readyz", member.tokens.score).status == 200
         assert get_status(member)["transaction_count"] == 2 * ROW_COUNT
         wait_until(lambda: not get_status(member)["is_batch_log_failing"])

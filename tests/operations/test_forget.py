@@ -412,6 +412,36 @@ def test_large_erasure_keeps_the_model_history_of_other_rows(
     assert model_ids == {record.model_id for record in records}
 
 
+@pytest.mark.parametrize("row_count", [900, 1_200, 20_000])
+def test_model_history_keeps_no_entry_of_an_erased_card_of_any_size(tmp_path, row_count):
+    network, directory = Network(tmp_path, 2, has_transactions=False), tmp_path / "0" / "data"
+    network.restart_learner(0, **SETTINGS)
+    network.run_rounds(60)
+    rows = create_rows(range(row_count), network.now.wall_s)
+    amounts = [row["amount"] for row in generate_rows(row_count)]
+    rows = [row | {"card_id": "c", "amount": x} for row, x in zip(rows, amounts, strict=True)]
+    for start in range(0, row_count, 10_000):
+        network.send_rows(encode_rows(rows[start:][:10_000], RowKind.TRANSACTIONS))
+    stop_learner(network)
+    with contextlib.closing(ModelHistory(directory / "models.sqlite", 1 << 30)) as models:
+        models.add_records([create_record(f"card-{x}", rows[:x]) for x in (1, 40, 400)])
+    cards = np.array([compute_id_hash("c")], np.uint64)
+    hashes = cards[:0], compute_keyed_hashes(cards, KEY)
+    erase_stored_rows(LocalFileSystem(), directory, BENCHMARK_FEATURES, *hashes, None)
+    with contextlib.closing(sqlite3.connect(directory / "models.sqlite")) as database:
+        assert not database.execute("SELECT model_id FROM models").fetchall()
+
+
+@pytest.mark.parametrize("suffix", [".bak", ".old-wal", ".2027-01", ".new-year", "~"])
+def test_model_history_that_was_moved_aside_is_kept(history, suffix):
+    (path := history.directory / f"models.sqlite{suffix}").write_bytes(b"models")
+    history.erase_card(LocalFileSystem())
+    with contextlib.closing(ModelHistory(history.directory / "models.sqlite", 1 << 30)) as models:
+        models.open_database()
+    history.erase_card(LocalFileSystem())
+    assert path.read_bytes() == b"models"
+
+
 def test_ids_are_not_sorted_again_for_each_part(tmp_path, monkeypatch):
     def count_sorts(flush_row_count):
         monkeypatch.setattr(transaction_store, "FLUSH_ROW_COUNT", flush_row_count)

@@ -38,7 +38,7 @@ class Erasure(NamedTuple):
     checkpoint: Checkpoint
     found_card_count: int
     found_transaction_count: int
-    parameter_indexes: list[set[tuple[int, ...]]]  # of each erased row, by card
+    parameter_indexes: dict[int, set[tuple[int, ...]]]  # of each erased row, by card
     # The rows of damaged blocks that no parity restores. The first two are upper bounds.
     lost_transaction_count: int
     lost_history_row_count: int
@@ -92,7 +92,7 @@ class Eraser:
             erased,
             len(self._found_cards),
             len(self._found_ids),
-            list(self._indexes_by_card.values()),
+            self._indexes_by_card,
             self._count_lost_rows(checkpoint.join.store),
             sum(self._count_lost_rows(store) for _, store in checkpoint.local_features.stores),
             self._lost_counts,

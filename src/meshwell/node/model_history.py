@@ -22,8 +22,10 @@ PAGE_BYTES = 1_024  # A commit writes at least three pages.
 # A record with so many indexes in one field, beside those of one card's erased rows, mixes at
 # least so many other rows. It also has all indexes of many rows that it never scored.
 MIN_MIXED_ROW_COUNT = 16
-# A larger group of erased rows has the common indexes of any record, so it discounts none.
+# More erased rows of unknown or several cards have the common indexes of any record, so they
+# discount none together.
 MAX_GROUP_ROW_COUNT = 1_000
+COPY_SUFFIXES = ".new", ".new-journal"
 # `indexes` is null in a complete model.
 _SCHEMA = f"""
 PRAGMA page_size = {PAGE_BYTES};
@@ -98,11 +100,15 @@ def _has_erased_row(rows: IndexArray, groups: IntArray, fields: IntArray, data: 
     )
 
 
+def _remove_files(path: Path, suffixes: Sequence[str]) -> None:
+    for suffix in suffixes:
+        path.with_name(path.name + suffix).unlink(missing_ok=True)
+
+
 def remove_orphaned_files(path: Path) -> None:
     """If the history at `path` was deleted, remove its logs, its copy and its marker of damage."""
     if not is_present(path):
-        for orphaned_path in path.parent.glob(f"{path.name}?*"):
-            orphaned_path.unlink()
+        _remove_files(path, ("-wal", "-shm", "-journal", ".damaged", *COPY_SUFFIXES))
 
 
 class ModelHistory:
@@ -144,20 +150,20 @@ class ModelHistory:
             rows = database.execute(_LIST_QUERY, (before_s, count))
             return [dict(zip(ModelRecord._fields, row, strict=False)) for row in rows]
 
-    def erase_rows(self, cards: list[set[tuple[int, ...]]], field_sizes: Sequence[int]) -> int:
+    def erase_rows(self, cards: dict[int, set[tuple[int, ...]]], field_sizes: Sequence[int]) -> int:
         """Delete each record of few rows that has all indexes of an erased row. Return their count.
 
-        `cards` has the erased rows of each card. A copy replaces the file, because its free pages
-        have deleted records. The caller syncs the directory.
+        `cards` has the erased rows by card, or under 0 if that is unknown. A copy replaces the
+        file, because its free pages have deleted records. The caller syncs the directory.
         """
-        if len(all_rows := set().union(*cards)) <= MAX_GROUP_ROW_COUNT:
-            cards = [all_rows]
-        sizes = np.array(list(map(len, cards)))
-        groups = (np.arange(1, len(cards) + 1) * (sizes <= MAX_GROUP_ROW_COUNT)).repeat(sizes)
+        if len(all_rows := set().union(*cards.values())) <= MAX_GROUP_ROW_COUNT:
+            cards = {0: all_rows}
+        is_group = [bool(card) or len(x) <= MAX_GROUP_ROW_COUNT for card, x in cards.items()]
+        groups = (np.arange(1, len(cards) + 1) * is_group).repeat(list(map(len, cards.values())))
         fields = np.repeat(np.arange(len(field_sizes)), field_sizes)
         # The intercept, which every record has, stands for the fields that a row precedes.
         rows = np.zeros((len(groups), len(field_sizes)), np.uint16, "F")
-        for number, row in enumerate(chain.from_iterable(cards)):
+        for number, row in enumerate(chain.from_iterable(cards.values())):
             rows[number, : len(row)] = row
         copy_path = self._path.with_name(f"{self._path.name}.new")
         with self._open_transaction() as database:
@@ -168,8 +174,7 @@ class ModelHistory:
                 "DELETE FROM models WHERE indexes NOT NULL AND has_erased_row(indexes)"
             ).rowcount
             database.commit()
-            for path in self._path.parent.glob(f"{copy_path.name}*"):  # with its journal
-                path.unlink()
+            _remove_files(self._path, COPY_SUFFIXES)
             copy_path.touch(0o600)
             database.execute("VACUUM INTO ?", (str(copy_path),))
         self.close()  # which removes the write-ahead log

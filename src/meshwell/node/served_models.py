@@ -87,13 +87,17 @@ class ServedModels:
     def pinned_id(self) -> str | None:
         return self._pinned.id if self._pinned else None
 
+    def check_local_model(self) -> None:
+        if self._learner.has_failed_refit and not self._pinned:
+            message = "the local model's last refit failed; see write_failed in the learner's log"
+            raise HttpError(503, "not_ready", message)
+
     def get_model(self, name: str) -> ServedModel:
         """Return the model that scores as "local" or "snapshot"."""
         if name == "local" and self._pinned:
             return self._pinned
-        if name == "local" and self._learner.has_failed_refit:
-            message = "the local model's last refit failed; see write_failed in the learner's log"
-            raise HttpError(503, "not_ready", message)
+        if name == "local":
+            self.check_local_model()
         change_count, model = self._live.get(name, (None, None))
         if model is None or change_count != self._learner.change_count:
             new = ServedModel(self._spec_hash, self._learner.compute_parameters(name == "snapshot"))
