@@ -2,7 +2,7 @@
 
 ## Problem
 
-[Pacing](pacing-recovery.md) sheds batches and refits. A host that lacks the CPU time for the rounds alone skips them at different times in each learner, and [learns nothing](skipping-costs.md#what-remains).
+[Pacing](pacing-recovery.md) sheds batches and refits. A host that lacks the CPU time for the rounds alone skips them at different times in each learner, and [learns nothing](skipping-costs.md#at-full-size).
 
 ## Design
 
@@ -18,6 +18,8 @@ Each pair is without; with the patch, from one run each of 300 rounds at the sam
 | --- | --- | --- | --- | --- |
 | 132, 2 | 0.45; 0.69 | 53; 100 | 50; 11 | 0.32; 0.26 |
 | 136, 2 | 0.00; 0.78 | 42; 100 | 59; 18 | 0.16; 0.34 |
+
+With 1,125 learners on 24 cores, one after the other, the gain shares were 0.72; 0.74, the p99s 22; 6.8 s, and the peak disagreements 1.03; 0.57. The patch's lowest snapshot had -0.18.
 
 Under faults, with `simulate_stride.py STRIDE simulate --members 16 --epsilon 40 --rounds 900 --seed 202 --faults NAME`. Each pair is a stride of 1; 4.
 

@@ -37,12 +37,25 @@ and the checker flagged one run. With the change, no snapshot changed more than 
 | Remember a skip for 16 rounds instead of 50 | A peak disagreement of 0.49 instead of 0.27 |
 | Background work only once per cycle while rows wait | Not resolved |
 | Open no clock ballot while skipping | No ballot was open in the traced runs |
-| Refuse sums that cover under a quarter of the members | No effect with 136 learners. It may prevent the bad snapshots below, which only the full size shows. |
+
+## At full size
+
+`meshwell bench --members 1125 --rounds 300 --seed 145` on 24 otherwise idle cores, once each. That is the load of 1,500 learners on 32, which did not fit into 62 GB.
+
+| | Gain share; lowest of any snapshot | Peak disagreement | Rows shared, % | Ack p99, s | Violations |
+| --- | --- | --- | --- | --- | --- |
+| The first two changes, and pacing by lag | 0.01; -0.20 | 0.62 | 99.8 | 97 | 2 members served no snapshot in time |
+| `6218625c`: all three, and the chosen pacer | 0.72; **-0.39** | 1.03 | 100 | 22 | 0 |
+| **The same, refusing sums that cover few members** | 0.72; -0.03 | 0.62 | 100 | 18 | 0 |
+
+What ended the collapse is not resolved. In the last two runs the kernel's writeback throttle held back the batches, which may have helped, so **this load is at the limit, not within it**.
+
+A learner whose neighbors skip rounds need not skip any itself, and then applied sums of a few members. That probably made the bad snapshots, which no small run showed.
+So an overloaded learner also refuses sums that cover fewer than 128 members and under a quarter of the reachable ones. The first limit spares a large alliance, whose sums rarely cover all.
+Neither limit was tuned. The cost: the rows of such sums reach no model, and an overloaded alliance with slow links can refuse all of its sums. After the run, such a refusal also lost its gain for recency.
 
 ## What remains
 
-1,125 learners on 24 cores, which is 1,500 on 32, still collapse: a gain share of 0.01, 99.8% of the rows shared, and two members that served no snapshot in time. That run lacked the third change.
-One snapshot had a gain share of -0.20, for an untraced reason. A learner used 3.9 ms per round with batches at their lowest rate, and the test bed took the rest of the 4.3.
-So the rounds themselves must be shed, as the [stride](round-stride.md) does.
+The lowest snapshot is still below the limit of -0.02, and the disagreement is high. Beyond this load, the rounds themselves must be shed, as the [stride](round-stride.md) does.
 
-**Tests.** `test_a_learner_that_skips_rounds_catches_up_at_once`, `test_merges_among_learners_that_skip_rounds_undo_no_served_update`, and `test_assessment_builds_no_filter_and_leaves_the_state_unchanged`.
+**Tests.** `test_a_learner_that_skips_rounds_catches_up_at_once`, `test_an_overloaded_learner_refuses_sums_that_cover_few_members`, `test_merges_among_learners_that_skip_rounds_undo_no_served_update`, and `test_assessment_builds_no_filter_and_leaves_the_state_unchanged`.
