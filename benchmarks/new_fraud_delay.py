@@ -26,7 +26,7 @@ from meshwell.storage.segments import SegmentDirectory
 from meshwell_testbed.backtest.member_model import finish_steps
 from tests.local_features.histories import START_S
 
-ONSETS_S, VALUE_FRAUDS_PER_S, TERMINAL_FRAUDS_PER_S = range(400, 1_000, 100), (1, 4), 0.3
+ONSETS_S, VALUE_FRAUDS_PER_S, TERMINAL_FRAUDS_PER_S = range(430, 1_000, 110), (1, 4), 0.3
 MAX_DELAY_S, PROBE_ROUND_COUNT, MIN_ODDS_RATIO = 900, 5, 5
 NEW_VALUES = {"merchant_id": 987_654_321, "device_score": 9.0}
 COLUMNS = ("card_id", "card"), ("device_score", "number")

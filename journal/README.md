@@ -12,7 +12,7 @@ Each file records a problem, the options that were tried with their numbers, and
 | Dishonest members | [Limits](dishonest-members.md), [declarations](declarations.md), [muted links](muted-links.md), [plausible lies](plausible-lies.md) |
 | Privacy | [The watermark](watermark.md), [later instants](later-instants.md), [the gate](release-gate-and-stored-windows.md), [pauses](pause-as-image.md), [stalls](stalls.md), [waiting rows](deferred-watermarks.md), [skipped ranges](skipped-ranges.md), [columns computed from other rows](velocity-names.md), [send times](send-timing.md), [audits](privacy-audit.md), [a cap per card](card-cap.md), [checks of the proof](proof-check-2.md) |
 | Lost disks | [Detection](rollback-detection.md), [neighbors' summaries](ledger-summaries.md), [what is impossible](limits-after-a-lost-disk.md), [two copies](two-copies.md), [backups](backup-and-restore.md) |
-| The local model | [Its purpose](local-model.md), [refits](local-refit.md), [replay](local-replay.md), [card history](card-history.md), [its index](card-index.md), [its cost on arrival](arrival-path.md), [trees and timing](trees-and-timing.md), [the oracle](score-oracle.md) |
+| The local model | [Its purpose](local-model.md), [refits](local-refit.md), [replay](local-replay.md), [card history](card-history.md), [its index](card-index.md), [its cost on arrival](arrival-path.md), [the cost of its fits](fit-costs.md), [trees and timing](trees-and-timing.md), [the oracle](score-oracle.md) |
 | Storage | [Logs](log-format.md), [ids](id-store.md), [parity](id-parity.md), [migrations](migrations.md), [bytes written](disk-writes.md), [erasure](erasure.md), [what grows](stored-sizes.md) |
 | The network | [The overlay's collapse](overlay-collapse.md), [large rosters](large-rosters.md), [outbound-only members](outbound-only.md), [roster and TLS](roster-and-pinned-tls.md), [signed versions](signed-versions.md), [transport](peer-transport.md), [round clock](round-clock-and-links.md), [clock ballots](clock-ballots.md), [slow links](link-latency.md), [handshake storms](handshake-storm.md) |
 | Input | [Encoding](feature-encoding.md), [one rule per column](strict-encoder.md), [files](importer.md), [counting a row once](file-ingest.md), [their speed](file-speed.md), [declared codes](default-collisions.md), [a model that changes](model-changes.md) |

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from meshwell.features import LabelCode, RowKind
+from meshwell.features.batch import RESEND_PRODUCER_PREFIX
 from meshwell.local_features import card_index, history, labels, model, sampling, schedule
 from meshwell.local_features.labels import STATEMENT_DTYPE, LabelTable
 from tests.local_features import test_learner
@@ -48,6 +49,19 @@ def test_fits_of_a_steady_feed_keep_their_share_of_the_cpu(batch_interval_s):
 def test_rise_of_the_fraud_rate_does_not_wait_for_that_share(onset_s):
     times_s = list_fit_times(2_000, 2, lambda time_s: 4 * FRAUDS_PER_S * (time_s > onset_s))
     assert times_s[times_s > onset_s + 10][0] < onset_s + 70
+
+
+@pytest.mark.parametrize("producer_id", ["history", f"{RESEND_PRODUCER_PREFIX}history"])
+def test_history_beside_a_live_feed_does_not_wait_for_that_share(member, monkeypatch, producer_id):
+    monkeypatch.setattr(schedule, "MAX_URGENT_CPU_SHARE", np.inf)
+    earlier, later = create_history()
+    member.model._schedule.cpu_s, rows = 3_600, select_rows(earlier, slice(5_000))
+    rows["transaction_id"] = rows["transaction_id"] + 10**9 * (producer_id == "history")
+    member.send_rows(rows, producer_id=producer_id)
+    for index in range(30):
+        member.send_rows(select_rows(later, [index]))
+        member.network.run_rounds(1)
+    assert member.model.get_status().pending_row_count <= 30
 
 
 def test_fit_beside_a_live_feed_reads_each_row_once_and_keeps_the_index(member, monkeypatch):

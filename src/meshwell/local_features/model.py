@@ -215,6 +215,8 @@ class LocalFeatureModel:
                 self._store.add_rows(local.layout, rows.compress(is_stored))
             rows = rows.compress(is_used)
             self._change_counts[0] += len(rows)
+            is_backfilled = (rows["time_s"] < self._history.newest_time_s - DAY_S) | is_resent
+            self._schedule.backfilled_count += int(np.count_nonzero(is_backfilled))
             self._has_original_rows = self._has_original_rows or not find_resent_rows(rows).all()
             if not self._has_original_rows:  # Then `find_resent_days` would return every day.
                 self._resent_days = sorted({*self._resent_days, *compute_event_days(rows).tolist()})
