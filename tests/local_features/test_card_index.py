@@ -60,6 +60,17 @@ def test_history_is_sorted_by_card_and_time_however_late_its_rows_arrive(delay_s
     assert sort_history(rows).tolist() == expected_rows
 
 
+def test_buckets_have_few_capacities_and_little_unused_space():
+    capacities = set()
+    for step_row_count in 1, 7, 300:
+        index = CardIndex()
+        for _ in range(1_000 // step_row_count):
+            index.add_rows(np.zeros(step_row_count, HISTORY_DTYPE))
+            capacities.add(capacity := index.buckets[0].__alloc__())
+            assert capacity <= 1.25 * len(index.buckets[0])
+    assert len(capacities) <= 4 * 10  # for each doubling
+
+
 def test_kernels_refuse_a_bucket_that_they_cannot_resize():
     rows, data = np.zeros(1, HISTORY_DTYPE), bytearray(HISTORY_DTYPE.itemsize)
     with memoryview(data), pytest.raises(BufferError):

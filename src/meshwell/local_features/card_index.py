@@ -14,7 +14,8 @@ HISTORY_DTYPE = np.dtype(
     [("key", "<u8"), ("time_s", "<f8"), ("amount", "<f4"), ("merchant", "<u2"), ("tag", "<u2")]
 )
 BUCKET_SHIFT, BUCKET_COUNT = 48, 2**16  # A bucket has the keys with equal leading bits.
-MAX_INDEXED_ROW_COUNT = 50_000_000  # 1.2 GB. Further cards are scored without local features.
+INDEXED_ROW_BYTES = 28  # measured, with the unused capacity of the buckets
+MAX_INDEXED_ROW_COUNT = 50_000_000  # 1.4 GB. Further cards are scored without local features.
 MAX_CARD_ROW_COUNT = 1_024  # Only a card's latest rows stay.
 MIN_CACHED_BUCKET_COUNT = 4_096  # The cache takes 0.5 MB, so a small index has none.
 TRIM_INTERVAL_BYTES = 256 * HISTORY_DTYPE.itemsize  # of a bucket's growth

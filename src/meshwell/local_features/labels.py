@@ -24,7 +24,9 @@ STATEMENT_DTYPE = np.dtype(
 
 
 def find_members(sorted_ids: NDArray[np.uint64], ids: NDArray[np.uint64]) -> BoolArray:
-    return np.asarray(sorted_ids.searchsorted(ids) < sorted_ids.searchsorted(ids, "right"))
+    if not len(sorted_ids):
+        return np.zeros(len(ids), bool)
+    return np.asarray(sorted_ids.take(sorted_ids.searchsorted(ids), mode="clip") == ids)
 
 
 def _resolve_statements(statements: bytes) -> Rows:

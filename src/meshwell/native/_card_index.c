@@ -9,10 +9,16 @@ typedef struct __attribute__((packed)) { /* HISTORY_DTYPE */
     char values[8];
 } Row;
 
-/* Returns the first of `row_count` new rows, or NULL after an exception. */
+/* Rounds `size` up to its three leading bits. Free blocks of many sizes would make `malloc` slow. */
+static Py_ssize_t round_capacity(Py_ssize_t size) {
+    return size ? size | (((Py_ssize_t)1 << (63 - __builtin_clzll(size))) - 1) >> 2 : 0;
+}
+
+/* Returns the first of `row_count` new rows, or NULL after an exception. A small shrink keeps the capacity. */
 static Row *extend_bytearray(PyObject *array, Py_ssize_t row_count) {
-    Py_ssize_t size = PyByteArray_Size(array);
-    return PyByteArray_Resize(array, size + row_count * sizeof(Row)) < 0 ? NULL : (Row *)(PyByteArray_AsString(array) + size);
+    Py_ssize_t size = PyByteArray_Size(array), new_size = size + row_count * sizeof(Row);
+    if (new_size > round_capacity(size) && PyByteArray_Resize(array, round_capacity(new_size)) < 0) return NULL;
+    return PyByteArray_Resize(array, new_size) < 0 ? NULL : (Row *)(PyByteArray_AsString(array) + size);
 }
 
 /* Returns the bytearray that `cache` has for `bucket`, or NULL. */

@@ -7,7 +7,7 @@ from typing import Any
 from meshwell.config import Alliance, MemberConfig
 from meshwell.config.member import DAY_S
 from meshwell.features import RowKind
-from meshwell.local_features.card_index import HISTORY_DTYPE, MAX_INDEXED_ROW_COUNT
+from meshwell.local_features.card_index import INDEXED_ROW_BYTES, MAX_INDEXED_ROW_COUNT
 from meshwell.local_features.model import INDEXED_DAY_COUNT, MAX_FULLY_INDEXED_ROW_COUNT
 from meshwell.local_features.rows import Layout
 from meshwell.local_features.sampling import MAX_CONTROL_COUNT
@@ -55,7 +55,7 @@ def check_disk_forecast(
             min(rate * INDEXED_DAY_COUNT * DAY_S, MAX_INDEXED_ROW_COUNT),
             min(stored_count, MAX_FULLY_INDEXED_ROW_COUNT),
         )
-        memory_bytes += 2 * HISTORY_DTYPE.itemsize * row_count  # A fit builds a second copy.
+        memory_bytes += 2 * INDEXED_ROW_BYTES * row_count  # A fit builds a second copy.
     message = (
         f"{rate:g} rows/s of kind {kind} will need {disk_bytes / 1e9:.2f} GB of disk and "
         f"{memory_bytes / 1e9:.2f} GB of memory"
