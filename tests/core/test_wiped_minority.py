@@ -11,14 +11,27 @@ from tests.core.network import DELAY_S, Network
 def train_alliance(directory, member_count):
     network = Network(directory, member_count)
     network.run_rounds(60)
+    train_members(network, network.learners)
+    return network
+
+
+def train_members(network, slots):
     for first_id in range(1, 20_000, 2_000):
-        for slot in network.learners:
+        for slot in slots:
             rows = network.create_rows(range(first_id, first_id + 2_000), DELAY_S)
             rows.labels[::20] = 1
             network.send_rows(rows, slot=slot)
         network.run_rounds(7)
     network.run_rounds(80)
-    return network
+
+
+def replace_members(network, slots):
+    """Without their start markers, they are like members that have never started."""
+    for slot in slots:
+        network.kill_learner(slot)
+        shutil.rmtree(network.directory / str(slot))
+    for slot in slots:
+        network.start_learner(slot)
 
 
 def wipe_disks(network, slots):
@@ -83,3 +96,33 @@ def test_wiped_majority_continues(tmp_path, member_count, wiped_count, round_cou
     wipe_disks(network, range(wiped_count))
     network.run_rounds(round_count)
     assert all(learner.get_snapshot() for learner in network.learners.values())
+
+
+@pytest.mark.parametrize("idle_round_count", [0, 30, 300])
+def test_wiped_member_follows_neighbors_that_train_later(tmp_path, idle_round_count):
+    network = Network(tmp_path, 7)
+    for slot in range(3, 7):
+        network.kill_learner(slot)
+    network.run_rounds(60)
+    replace_members(network, [1, 2])
+    network.run_rounds(idle_round_count)
+    wipe_disks(network, [0])
+    network.run_rounds(100)
+    train_members(network, [1, 2])
+    network.run_rounds(200)
+    intercepts = [learner.get_snapshot().parameters[0] for learner in network.learners.values()]
+    assert np.ptp(intercepts) < 0.05
+
+
+@pytest.mark.xfail(strict=True, reason="it adopts from members that have never trained")
+def test_wiped_member_does_not_serve_the_model_of_new_members(tmp_path):
+    network = train_alliance(tmp_path, 7)
+    for slot in range(3, 7):
+        network.kill_learner(slot)
+    network.kill_learner(0)
+    shutil.rmtree(tmp_path / "0" / "data")
+    replace_members(network, [1, 2])
+    network.run_rounds(60)
+    learner = network.start_learner(0)
+    network.run_rounds(100)
+    assert not learner.get_snapshot()

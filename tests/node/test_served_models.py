@@ -149,7 +149,7 @@ def test_numbers_that_cannot_be_converted_score_as_missing(tmp_path):
 
 
 class ChangingLearner(SimpleNamespace):
-    change_count = 0
+    change_count, has_failed_refit = 0, False
 
     def compute_parameters(self, _):
         self.change_count += 1
