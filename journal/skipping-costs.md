@@ -45,17 +45,18 @@ and the checker flagged one run. With the change, no snapshot changed more than 
 | | Gain share; lowest of any snapshot | Peak disagreement | Rows shared, % | Ack p99, s | Violations |
 | --- | --- | --- | --- | --- | --- |
 | The first two changes, and pacing by lag | 0.01; -0.20 | 0.62 | 99.8 | 97 | 2 members served no snapshot in time |
-| `6218625c`: all three, and the chosen pacer | 0.72; **-0.39** | 1.03 | 100 | 22 | 0 |
-| **The same, refusing sums that cover few members** | 0.72; -0.03 | 0.62 | 100 | 18 | 0 |
+| **`6218625c`: all three, and the chosen pacer** | 0.72; **-0.39** | 1.03 | 100 | 22 | 0 |
+| The same, refusing sums that cover few members | 0.72; -0.03 | 0.62 | 100 | 18 | 0 |
 
 What ended the collapse is not resolved. In the last two runs the kernel's writeback throttle held back the batches, which may have helped, so **this load is at the limit, not within it**.
 
 A learner whose neighbors skip rounds need not skip any itself, and then applied sums of a few members. That probably made the bad snapshots, which no small run showed.
-So an overloaded learner also refuses sums that cover fewer than 128 members and under a quarter of the reachable ones. The first limit spares a large alliance, whose sums rarely cover all.
-Neither limit was tuned. The cost: the rows of such sums reach no model, and an overloaded alliance with slow links can refuse all of its sums. After the run, such a refusal also lost its gain for recency.
+So `experiments/skipping-costs/covered-members.patch` makes an overloaded learner refuse sums that cover fewer than 128 members and under a quarter of the reachable ones.
+It was rejected, because slow links alone give such sums. An independent tester ran 16 members with links of 300 ms, whose rounds were up to 0.12 s late, but never skipped.
+The patch lowered their gain share from 0.54 to 0.27, while all rows counted as shared. A fix should use the cause: a link's frames show which rounds the neighbor skipped.
 
 ## What remains
 
-The lowest snapshot is still below the limit of -0.02, and the disagreement is high. Beyond this load, the rounds themselves must be shed, as the [stride](round-stride.md) does.
+The lowest snapshot is far below the limit of -0.02, and the disagreement is high. Beyond this load, the rounds themselves must be shed, as the [stride](round-stride.md) does.
 
-**Tests.** `test_a_learner_that_skips_rounds_catches_up_at_once`, `test_an_overloaded_learner_refuses_sums_that_cover_few_members`, `test_merges_among_learners_that_skip_rounds_undo_no_served_update`, and `test_assessment_builds_no_filter_and_leaves_the_state_unchanged`.
+**Tests.** `test_a_learner_that_skips_rounds_catches_up_at_once`, `test_late_rounds_do_not_discard_the_unevenly_mixed_sums_of_slow_links`, `test_merges_among_learners_that_skip_rounds_undo_no_served_update`, and `test_assessment_builds_no_filter_and_leaves_the_state_unchanged`.

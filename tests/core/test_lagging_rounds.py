@@ -217,12 +217,9 @@ def test_merges_among_learners_that_skip_rounds_undo_no_served_update(tmp_path, 
     assert np.diff(shares, axis=0).min() >= 0
 
 
-@pytest.mark.parametrize(
-    ("is_overloaded", "inflation", "is_applied"),
-    [(True, 8.0, False), (True, 3.0, True), (False, 8.0, True)],
-)
-def test_an_overloaded_learner_refuses_sums_that_cover_few_members(
-    tmp_path, monkeypatch, is_overloaded, inflation, is_applied
+@pytest.mark.parametrize("inflation", [3.0, 8.0])
+def test_late_rounds_do_not_discard_the_unevenly_mixed_sums_of_slow_links(
+    tmp_path, monkeypatch, inflation
 ):
     network, get_sums, apply_sums = Network(tmp_path, MEMBER_COUNT), Averager.get_sums, Mock()
     network.run_rounds(60)
@@ -230,10 +227,8 @@ def test_an_overloaded_learner_refuses_sums_that_cover_few_members(
         Averager, "get_sums", lambda averager: get_sums(averager)._replace(inflation=inflation)
     )
     for learner in network.learners.values():
-        learner.set_overloaded(is_overloaded)
+        learner.set_overloaded(True)
     network.run_rounds(2 * CYCLE_ROUND_COUNT)
     monkeypatch.setattr(SharedModel, "_apply_sums", apply_sums)
-    update_count = network.learners[0]._shared.update_count
     network.run_rounds(3 * CYCLE_ROUND_COUNT)
-    assert apply_sums.called == is_applied
-    assert is_applied or network.learners[0]._shared.update_count == update_count
+    assert apply_sums.call_count == 3 * MEMBER_COUNT
