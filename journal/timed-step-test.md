@@ -22,4 +22,5 @@ The limit is 2 ms at the slowest rate: 7 million. The largest step has 5.8 milli
 | A stable sort of the batch's ids | Passed | 14.9 |
 | Six copies of the batch's indexes | Passed | 11.2 |
 
-**Cost.** The test needs `valgrind`, and takes 100 s. It does not count the kernel's time or cache misses, so a step of few instructions that mostly faults pages would pass.
+**Cost.** The test needs `valgrind`, and takes 100 s. It does not count the kernel's time or cache misses.
+An independent tester showed that a step of 200 ms of page faults passed. So a second test allows 900 faults per step, which take 2 ms at the measured 2.2 us. The largest step has 671.

@@ -2,6 +2,7 @@
 
 import os
 import re
+import resource
 import subprocess
 import sys
 from pathlib import Path
@@ -18,9 +19,8 @@ from tests.core.network import DELAY_S, ROUND_INTERVAL_S, Network
 from tests.core.test_sharing import skip_time
 from tests.programs import find_program
 
-MAX_STEP_INSTRUCTION_COUNT = (
-    7_000_000  # 2 ms at the slowest step's rate; see journal/timed-step-test.md
-)
+# Each takes about 2 ms; see journal/timed-step-test.md.
+MAX_STEP_INSTRUCTION_COUNT, MAX_STEP_PAGE_FAULT_COUNT = 7_000_000, 900
 
 
 def apply_batch(network, rows, step_row_count):
@@ -113,6 +113,19 @@ def test_no_step_of_the_largest_batch_holds_the_event_loop(tmp_path, pytestconfi
     counts = list(map(int, re.findall(r"(?m)^totals: (\d+)", path.read_text())))
     assert len(counts) % 2 and len(counts) > 6 * MAX_ROW_COUNT // TRAINED_ROWS_PER_STEP
     assert max(counts[1::2]) < MAX_STEP_INSTRUCTION_COUNT
+
+
+def print_page_fault_counts(directory):
+    os.getppid = lambda: print(resource.getrusage(resource.RUSAGE_THREAD).ru_minflt)
+    apply_largest_batches(directory)
+
+
+def test_no_step_of_the_largest_batch_touches_many_new_pages(tmp_path, pytestconfig):
+    """Callgrind does not count the kernel's work. A new process has the same heap in each run."""
+    code = f"from {__name__} import print_page_fault_counts as run; run({str(tmp_path)!r})"
+    output = subprocess.check_output([sys.executable, "-c", code], cwd=pytestconfig.rootpath)
+    counts = np.diff(np.array(output.split(), int))[::2]
+    assert 0 < counts.max() < MAX_STEP_PAGE_FAULT_COUNT
 
 
 @pytest.mark.parametrize("step_row_count", [10_000, TRAINED_ROWS_PER_STEP])
