@@ -67,8 +67,8 @@ With `variants.patch`, 1,000 real learners on 32 cores changed the variant every
 
 Direct writes were kept. Slices added nothing to them there, and cannot shorten the wait for a core that the host has taken.
 
-**The queue can still form.** It did in one of three runs of 1,125 learners on 24 cores, with the device 45% busy. With work for 12 cores on four, the script's median was 378, 285 and 122 ms with direct writes,
-and 254, 9 and 11 ms with slices too. So slices are the next thing to try. They were not kept, because no full-size run shows that gain, and a writing thread that preempts a round may affect [send times](send-timing.md).
+**The queue can still form.** It did in two of four runs of 1,125 learners on 24 cores, with about 1,400 threads blocked. With work for 12 cores on four, the script's median was 378, 285 and 122 ms with direct writes,
+and 254, 9 and 11 ms with slices too. So `slices.patch` is the next thing to try. They were not kept, because no full-size run shows that gain, and a writing thread that preempts a round may affect [send times](send-timing.md).
 
 ## Changes
 
@@ -104,13 +104,16 @@ The simulated disk does not model direct writes. So a writer on a loop device wa
 
 One run each on 32 cores. They include the [pacer's changes](pacing-recovery.md), and the hosts differed, so they show no gain of a single change.
 
-| | 1,000 learners, before | After | After, with a later pacer | 600, before | After, with a tenth killed |
-| --- | --- | --- | --- | --- | --- |
-| Share of the cores that the host took | 15% | 6% | 1% | 20% | 1% |
-| Acknowledgement: median; p99 | 1.3 s; 7.1 s | 33 ms; 3.2 s | 4.5 ms; 1.1 s | 6 ms; 9.0 s | 3 ms; 130 ms |
+| | 1,000 learners, before | After | After, with a later pacer | The main job, before | After | 600 rounds, with a tenth killed |
+| --- | --- | --- | --- | --- | --- | --- |
+| Share of the cores that the host took | 15% | 6% | 1% | 20% | 2% | 1% |
+| Acknowledgement: median; p99 | 1.3 s; 7.1 s | 33 ms; 3.2 s | 4.5 ms; 1.1 s | 6 ms; 9.0 s | 3 ms; 16 ms | 3 ms; 130 ms |
+
+The main job has no later burst: after its first 12 s, no second had a p99 over 75 ms. Its worst 10 s were the first, with 136 ms, while the host took 10 to 23% of the cores. That **misses** the aim of 100.
+The comparison with tmpfs was not repeated.
 
 **What stands in the way is CPU time.** In the last column, the first second had a p99 of 118 ms, and no other before the kills exceeded 25 ms. The survivors' worst 10 s had 253 ms,
-which **misses** the aim of 100. No thread waited for the throttle then, but the cores were full: a restart takes 0.25 s of CPU time, and its links more. Its largest part, the refit, takes 36 ms.
+which misses it too. No thread waited for the throttle then, but the cores were full: a restart takes 0.25 s of CPU time, and its links more. Its largest part, the refit, takes 36 ms.
 
 Rounds 0 and 1 cost 7 to 9 ms each instead of 3.5, because every learner's first batch starts a refit. That fills 32 cores with 1,000 learners, whose batches are then paced for 10 s or more.
 Delaying that refit was not tried.
