@@ -76,3 +76,19 @@ The score oracle's mean gain over seeds 0 to 299 went from 0.529 to 0.530. The s
 | --- | --- | --- |
 | Stolen cards | 0.721, 0.730, 0.691, 0.783 | 0.719, 0.729, 0.691, 0.784 |
 | Terminals | 0.621, 0.629, 0.637, 0.603 | 0.621, 0.630, 0.645, 0.608 |
+
+## The result
+
+With the changes of the arrival path, side by side over 20 minutes, on a busy machine. The first rows have members of `meshwell run` and requests with JSON rows, three runs each.
+
+| | Benchmark, ms per round | Storing transactions | Defaults | Ratio | Peak of the defaults, MB |
+| --- | --- | --- | --- | --- | --- |
+| Before the last change, during the test suite | 4.3 | 6.0 to 6.1 | 8.4 | 1.95 | 273 to 301 |
+| As shipped | 4.1 to 4.2 | 5.6 to 5.7 | 7.7 to 7.9 | 1.9 | 272 to 289 |
+| `benchmarks.default_member`, two runs | 3.7; 3.5 | 5.4; 4.7 | 7.6; 6.9 | 2.06; 2.00 | 268; 262 |
+| 25 minutes after a load of 18 million rows of 60 days, with 440,000 frauds | 3.6 | | 8.9 | 2.5 | 1,066 |
+
+The last row had no fit in its 25 minutes, and fits add up to 1 ms. Its peak is that of the load, with two indexes. It then held 570 to 710 MB.
+
+**What stands in the way of 1.5 times.** Storing transactions alone is 1.4 times. Card history adds 2.1 ms: about 1 for the fits, which only a longer delay can lower without a kept sample,
+and the rest for its rows' store, index and labels. With a long history, a merge of labels still copies all statements, which takes up to 0.8 ms per round, and the index's buckets cost allocations and cache misses.
