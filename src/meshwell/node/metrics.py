@@ -34,7 +34,7 @@ _STATUS_GAUGES = (
     ("wall_clock_error_seconds", "wall_clock_error_s", "Wall clock error against the alliance."),
     ("rollback_unresolved", "is_rollback_unresolved", "1 after a disk loss, until caught up."),
     ("ledger_failing", "is_ledger_failing", "1 if the last ledger write failed."),
-    ("batch_log_failing", "is_batch_log_failing", "1 if the last batch log write failed."),
+    ("batch_log_failing", "is_batch_log_failing", "1 if a batch log write or a refit failed."),
 )
 _STATUS_COUNTERS = (
     ("transactions", "transaction_count", "Acknowledged transactions, across restarts."),

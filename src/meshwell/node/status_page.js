@@ -267,7 +267,7 @@ function listWarnings(status) {
     qualityError,
     status.settings_error && `The settings were not applied: ${status.settings_error}`,
     status.is_ledger_failing && "Ledger writes are failing, which stops releases. Check the disk.",
-    status.is_batch_log_failing && "Batch log writes are failing, which stops ingest. Check the disk.",
+    status.is_batch_log_failing && "Batch log writes or refits are failing, which stops ingest or local scores. Check the disk and the log.",
     status.is_rollback_unresolved &&
       "The data directory was restored or wiped. Scores are refused until the model has caught up.",
     status.neighbors.length > 0 && status.reachable_member_count < MIN_REACHABLE_SHARE * status.member_count &&
