@@ -31,7 +31,8 @@ That is 2.2 million rows a day, and at a fraud rate of 0.1% a standard error of 
 
 **Cost.** Above 25 rows/s, the report's counts are those of the sample, and single minutes have few frauds. Members without card history still evaluate every row.
 Rows from before a member's first card, or before the upgrade, weigh more than later ones. An independent tester found that seven daily files under a declared 1,500 rows/s leave the report empty.
-An interval that follows the observed rate would fix both, but needs the stored weights. It was not built.
+An interval that follows the observed rate would fix both, but needs the stored weights. It was not built, and two expected failures in `tests/node/test_quality.py` show both.
+Evaluating each day's first rows whole would need no weights, but would describe only the start of the day.
 
 ## Each change by itself
 

@@ -182,6 +182,38 @@ def test_feed_with_cards_counts_the_rows_and_frauds_of_the_same_batches(tmp_path
     assert counts == [200 * len(sequences), sum(sequences)]
 
 
+def send_recent_rows(client, sequence, has_cards):
+    columns = create_columns(sequence, time.time() - DAY_S, 100)
+    client.put_batch("feed", sequence, columns | {"card_id": [1 if has_cards else None] * 100})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the declared rate sets the interval")
+def test_feed_far_below_its_declared_rate_is_evaluated_whole(tmp_path):
+    with (
+        run_cluster(tmp_path, 1, has_late_reports=True, has_local_features=True) as cluster,
+        cluster.members[0].create_client() as client,
+    ):
+        for sequence in range(7):
+            send_recent_rows(client, sequence, has_cards=True)
+        periods = client.get_quality(period="day")["periods"]
+    assert sum(period["row_count"] for period in periods) == 700
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sampled row has no weight")
+def test_rows_weigh_the_same_before_and_after_a_change_of_the_interval(tmp_path):
+    """The first card changes the interval, as the upgrade from 0.6.0 does."""
+    with (
+        run_cluster(tmp_path, 1, has_late_reports=True, has_local_features=True) as cluster,
+        cluster.members[0].create_client() as client,
+    ):
+        row_counts = []
+        for start in 0, 60, 120:
+            for sequence in range(start, start + 60):
+                send_recent_rows(client, sequence, has_cards=start > 0)
+            row_counts.append(sum(x["row_count"] for x in client.get_quality()["periods"]))
+    assert row_counts[2] - row_counts[1] == pytest.approx(row_counts[0], 0.5)
+
+
 @pytest.mark.parametrize("interval", [2, 15, 100])
 def test_sample_is_uniform_over_the_periods_of_a_feed_and_over_short_producers(interval):
     """A producer may alternate between kinds of rows, or send only its first sequences."""
