@@ -187,3 +187,77 @@ The profile then counted each learner's heartbeat process as a learner. The bloc
 The main job's slowest acknowledgements fall between 15 and 80 s, while the host took the most. After 400 s, only one second has a p99 over 60 ms.
 
 1,500 learners do not fit in 62 GB: a run at `07dad86d` was ended for lack of memory 46 s after genesis. Its substitute is 1,125 learners pinned to 24 cores, which is the same 47 per core.
+
+### After, on a quiet host
+
+The same command on a second machine of that kind, one run each. Its floor was 0.76 ms per round, with an acknowledgement p99 of 1.5 ms. Its host took at most 1.2% of the cores,
+so the table above is no baseline for the first two columns. The last two columns are comparable, and so are the alternating runs below.
+
+| | Main job, seed 141 | 1,000, 300 rounds, seed 142 | 1,125 on 24 cores, 300 rounds, seed 145 | The same before |
+| --- | --- | --- | --- | --- |
+| Commit | `0f473c35` | `0f473c35` | `0f473c35` | `85ff0c8a` |
+| The command; its paced rounds, s | 814; 600 | 233; 60 | 266; 60 | 399; 60 |
+| CPU per round, ms | 3.18 | 3.78 | 3.67 | 4.01 |
+| Machine time; its limit, s | **179; 43** | 35; 7.1 | 52; 11 | 56; 11 |
+| Started | 9, 12, 13 | 13, 17, 19 | 17, 23, 29 | 19, 29, 32 |
+| Active | 58, 58, 58 | 90, 90, 90 | 111, 111, 112 | 112, 112, 113 |
+| Last batch acknowledged | 657, 658, 658 | 149, 149, 149 | 171, 173, 179 | 279, 292, 305 |
+| Stopped | 689, 689, 689 | 196, 197, 198 | 227, 228, 228 | 358, 360, 360 |
+| Acknowledgement: median; slowest 1% | 2.9; 8.0 ms | 4.6 ms; **1.7 s** | 4.6; **26 s** | 70; 140 s |
+| Its p99 in the worst 10 s | 38 ms | 2.4 s | 29 s | 146 s |
+| Score: median; slowest 1%, ms | 1.4; 2.8 | 1.6; 80 | 41; 1,980 | 185; 3,310 |
+| A learner is on a core; its threads wait for one; one is blocked, % | 1.6; 0.05; 0.3 | 1.9; 7.4; 0.6 | 1.8; **40**; 0.1 | 2.5; **73**; 0.1 |
+| Its CPU time: interpreter; TLS and network; disk code; page faults, % | 48; 7; 5; 2 | 44; 7; 4; 5 | 40; 8; 2; 5 | 44; 17; 1; 3 |
+| Idle share of the run's cores | 64% | 30% | 4% | 0% |
+| Disk: writes/s; MB/s | 15,300; 81 | 24,100; 115 | 10,800; 92 | 5,300; 38 |
+| Rounds on time | 99.9998% | 97% | 63% | 34% |
+| Gain share; its lowest value in any snapshot | 0.926; 0.00 | 0.801; 0.00 | 0.730; **-1.54** | -0.01; -0.26 |
+| Peak disagreement | 0.13 | 0.19 | **1.52** | 0.45 |
+| Rows shared; violations | 100%; 0 | 100%; 0 | 100%; 0 | 100%; 9 |
+
+**Why the last were last.** The main job has no tail: its slowest acknowledgement took 158 ms, and the slowest 1% are spread over learners and seconds. With 1,000 learners, all of the slowest 1% fall in the first 10 s,
+while hundreds of threads wait for a core and few for the disk. From 23 s on, no second has a p99 over 102 ms. With 1,125 on 24 cores, the cores are full throughout, and 5% of the learners have 95% of the slowest.
+
+`--members 600 --rounds 600 --seed 146 --faults kill-tenth` at `0f473c35` had no violation. The survivors' acknowledgement p99 was 85 ms during the faults, and **101 ms** in the worst 10 s. At `111035a9`, those were 163 and 253 ms.
+That tail is in the seconds in which the 60 killed learners restart and fill the cores. 98.8% of the rows were shared, and the others were late.
+
+### Alternately with 0.6.0
+
+`meshwell bench --members 1000 --rounds 300 --seed 158` on a third machine, with 32 cores and 128 GiB. All six runs shared every row and had no violation.
+
+| Three runs each | `2b609fcf` | `0f473c35` | Target |
+| --- | --- | --- | --- |
+| Acknowledgement p99, s | 7.95; 2.22; 4.76 | **1.82; 1.61; 1.86** | Under 1: missed |
+| Acknowledgement median, ms | 1,224; 396; 402 | 61; 11; 96 | |
+| Gain share | 0.814; 0.832; 0.834 | 0.823; 0.822; 0.817 | 0.75: met by both |
+| Peak disagreement | 0.19; 0.21; 0.16 | **0.26**; 0.14; 0.12 | Under 0.25: missed once |
+| CPU per round, ms | 4.00; 4.34; 4.33 | 4.26; 4.08; 4.41 | No difference is resolved |
+| Score p99, ms | 1,033; 76; 99 | 119; 263; 358 | |
+| Rounds on time, % | 92; 99; 97 | 96; 96; 94 | |
+| Written per round, kB | 16; 19; 19 | 22; 22; 21 | |
+| PSS, MB | 33; 33; 33 | 35; 35; 35 | |
+
+### Other runs on the second machine
+
+| One run each | Gain share; lowest | Peak disagreement | Rows shared; violations | Acknowledgement p99 | Note |
+| --- | --- | --- | --- | --- | --- |
+| **1,000 learners** | | | | | |
+| Direct writes and the first new pacer | 0.773; 0.00 | 0.27 | 100%; 0 | 3.2 s | The host took 6% |
+| `7e351a0d` with pacing by the wait for a core | 0.781; 0.00 | 0.20 | 100%; 0 | 1.1 s | |
+| **1,125 on 24 cores** | | | | | |
+| `111035a9` | **0.01**; -0.20 | 0.62 | 99.8%; **2** | 97 s | Two members served no snapshot |
+| `6218625c` | 0.723; -0.39 | 1.03 | 100%; 0 | 22 s | 1,400 threads blocked, mostly in `wbt_wait` |
+| The same, refusing sums that cover few members | 0.722; -0.03 | 0.62 | 100%; 0 | 18 s | 1,300 blocked likewise; reverted in `0f473c35` |
+| [The agreed stride](round-stride.md) | 0.735; -0.18 | 0.57 | 100%; 0 | 6.8 s | |
+| **The main job** at `6218625c` | 0.931; 0.00 | 0.18 | 100%; **1** | 16 ms; 136 in the worst 10 s | 3.37 ms per round |
+
+The main job's violation was of P5, without any fault: a disagreement of 0.176 in round 2,800. Its record was not kept. In that round of the run at `0f473c35`, a tenth of the snapshots were at least
+3.5 times as far from the median model as the median snapshot, and 100 rounds earlier and later they were closer. So the sample probably spanned one large step. That is a guess, and nothing was changed for it.
+
+### What stands in the way
+
+- **1,000 learners: the first 10 to 20 s.** All learners start their load together, and [young rounds cost more](young-rounds.md). The backlog takes that long to clear, although 30% of the cores' time is idle over the whole run.
+- **47 learners per core: CPU time.** 3.7 ms per round fill 86% of the cores, and the test bed takes the rest. The final gain share exceeds the target of 0.5, but single snapshots on the way are far worse than the base rate, and worse than before.
+  [Writeback throttling](disk-tail.md) engaged in two of six runs. 1,500 learners themselves, and alternating runs at this load, were not measured.
+- **The main job is at 4.2 times its limit,** and half of its CPU time is the interpreter's. It was not run alternately with 0.6.0. Single runs of seed 141 had gain shares of 0.927 at `2b609fcf`, 0.931 at `85ff0c8a` and `6218625c`,
+  and 0.926 at `0f473c35`, so a change of 0.005 is not resolved.
