@@ -57,6 +57,7 @@ The patch lowered their gain share from 0.54 to 0.27, while all rows counted as 
 
 ## What remains
 
+A later run without the patch had a lowest gain share of -1.54, against -0.26 before this work, when nothing was learned.
 The lowest snapshot is far below the limit of -0.02, and the disagreement is high. Beyond this load, the rounds themselves must be shed, as the [stride](round-stride.md) does.
 
 **Tests.** `test_a_learner_that_skips_rounds_catches_up_at_once`, `test_late_rounds_do_not_discard_the_unevenly_mixed_sums_of_slow_links`, `test_merges_among_learners_that_skip_rounds_undo_no_served_update`, and `test_assessment_builds_no_filter_and_leaves_the_state_unchanged`.

@@ -252,7 +252,7 @@ That tail is in the seconds in which the 60 killed learners restart and fill the
 | **The main job** at `6218625c` | 0.931; 0.00 | 0.18 | 100%; **1** | 16 ms; 136 in the worst 10 s | 3.37 ms per round |
 
 The main job's violation was of P5, without any fault: a disagreement of 0.176 in round 2,800. Its record was not kept. In that round of the run at `0f473c35`, a tenth of the snapshots were at least
-3.5 times as far from the median model as the median snapshot, and 100 rounds earlier and later they were closer. So the sample probably spanned one large step. That is a guess, and nothing was changed for it.
+3.5 times as far from the median model as the median snapshot, and 100 rounds earlier and later they were closer. A further run showed that the sample spans [one large step](campaign-step.md).
 
 ### What stands in the way
 

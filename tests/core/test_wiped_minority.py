@@ -126,3 +126,21 @@ def test_wiped_member_does_not_serve_the_model_of_new_members(tmp_path):
     learner = network.start_learner(0)
     network.run_rounds(100)
     assert not learner.get_snapshot()
+
+
+@pytest.mark.xfail(strict=True, reason="an equal vote does not lead, and is not a majority")
+def test_restored_pair_adopts_from_an_idle_member(tmp_path):
+    network = Network(tmp_path, 7)
+    for slot in range(3, 7):
+        network.kill_learner(slot)
+    network.run_rounds(60)
+    copies = [network.copy_disk(slot) for slot in (0, 1)]
+    network.run_rounds(100)
+    for slot, copy in enumerate(copies):
+        network.kill_learner(slot)
+        shutil.rmtree(tmp_path / str(slot) / "data")
+        shutil.copytree(copy / "data", tmp_path / str(slot) / "data")
+    for slot in 0, 1:
+        network.start_learner(slot)
+    network.run_rounds(300)
+    assert all(learner.get_snapshot() for learner in network.learners.values())
