@@ -1,10 +1,13 @@
 """Members that know that they lost their disks do not confirm each other's empty state."""
 
 import shutil
+from contextlib import closing
 
 import numpy as np
 import pytest
 
+from meshwell.core import LearnerStore
+from meshwell.storage import LocalFileSystem
 from tests.core.network import DELAY_S, Network
 
 
@@ -134,12 +137,10 @@ def test_restored_pair_adopts_from_an_idle_member(tmp_path):
     for slot in range(3, 7):
         network.kill_learner(slot)
     network.run_rounds(60)
-    copies = [network.copy_disk(slot) for slot in (0, 1)]
-    network.run_rounds(100)
-    for slot, copy in enumerate(copies):
+    for slot in 0, 1:
         network.kill_learner(slot)
-        shutil.rmtree(tmp_path / str(slot) / "data")
-        shutil.copytree(copy / "data", tmp_path / str(slot) / "data")
+        with closing(LearnerStore(LocalFileSystem(), tmp_path / str(slot) / "data")) as store:
+            store.mark_restored(network.create_settings(slot), network.now.wall_s)
     for slot in 0, 1:
         network.start_learner(slot)
     network.run_rounds(300)
