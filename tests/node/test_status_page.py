@@ -40,6 +40,7 @@ def browser():
     options.add_argument("--disable-dev-shm-usage")
     options.add_argument("--disable-background-networking")
     options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    options.add_argument("--explicitly-allowed-ports=10080")  # A learner may get this blocked port.
     options.accept_insecure_certs = True  # The learners' certificates are self-signed.
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")  # Chromium's sandbox does not support root.
